@@ -53,9 +53,6 @@ func (r *replication) followDeletions(ctx context.Context, task *jobs.Task) erro
 		d.resumeTime = r.Now()
 	}
 	if cursor == nil {
-		if err := d.requestRestoredRecords(); err != nil {
-			return err
-		}
 		oldest, err := r.Feeds.GetOldestCursor(ctx, r.bucket.Id)
 		if err != nil {
 			return err
@@ -75,20 +72,6 @@ func (r *replication) followDeletions(ctx context.Context, task *jobs.Task) erro
 	}
 	if isCursorLost(err) {
 		task.SetState(nil)
-	}
-	return err
-}
-
-// requestRestoredRecords starts a scan if a running replication has gained the right to delete versions. Without that right,
-// it has written no restoredRecord, so the deletion of a restored version would cover no copy.
-func (d *deleter) requestRestoredRecords() error {
-	w, err := d.getWorker(d.ctx)
-	if err != nil || d.task.Index != 0 || !w.destination.ReplicatesVersionDeletions || !d.writesExplicitOrigins() {
-		return err
-	}
-	var follower followerState
-	if _, err = d.task.ReadStoredState(d.ctx, d.jobID, 0, &follower); err == nil && !follower.Watermark.IsZero() {
-		_, err = requestScan(d.ctx, d.Buckets, d.bucket.Id)
 	}
 	return err
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 func TestRestorationLeavesWritesOfClients(t *testing.T) {
@@ -382,42 +381,5 @@ func TestRestorationRepeatsDeletedVersionsOnlyWithoutJournal(t *testing.T) {
 		require(0, os.RemoveAll(f.journalDirectory))(f)
 		f.restoreInto(bucket)
 		f.expectEqualToSource(bucket)
-	})
-}
-
-// startFailover restores two versions of "key", and returns the ID of the restored second one.
-func (f *fixture) startFailover(replicatesVersionDeletions bool) (bucket string, versionID *string) {
-	f.startVersionedReplication(0, replicatesVersionDeletions, withMarkers)
-	f.putObject(source, "key", "kept")
-	f.putObject(source, "key", "deleted")
-	f.waitForRecoveryPoint()
-	bucket = f.restore()
-	return bucket, require(f.client.HeadObject(f.ctx, &s3.HeadObjectInput{Bucket: &bucket, Key: new("key")}))(f).VersionId
-}
-
-func TestVersionDeletionsThatAreEnabledLaterCoverRestoredVersions(t *testing.T) {
-	runWithCluster(t, func(f *fixture) {
-		bucket, versionID := f.startFailover(false)
-		f.moveReplication(source, bucket)
-		f.addDestination(0, true)
-		time.Sleep(10 * time.Second)
-		f.deleteObject(bucket, "key", versionID)
-		time.Sleep(25 * time.Second)
-		f.expectContents(f.restore(), map[string][]string{"key": {"kept"}})
-	})
-}
-
-func TestDeletionOfRestoredVersionBeforeFirstScanReachesTheBackup(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `has map\["key":\["kept" "deleted"\]\], expected map\["key":\["kept"\]\]`})
-	runWithCluster(t, func(f *fixture) {
-		bucket, versionID := f.startFailover(true)
-		f.failRequests(http.StatusServiceUnavailable, func(r *http.Request) bool { return r.URL.Query().Has("versions") })
-		require(f.client.DeleteBucketReplication(f.ctx, &s3.DeleteBucketReplicationInput{Bucket: new(source)}))(f)
-		require(0, f.putReplication(bucket, buildReplication(withMarkers)))(f)
-		time.Sleep(3 * time.Second)
-		f.deleteObject(bucket, "key", versionID)
-		f.interceptor.Store(nil)
-		time.Sleep(25 * time.Second)
-		f.expectContents(f.restore(), map[string][]string{"key": {"kept"}})
 	})
 }
