@@ -2,11 +2,13 @@ package extent_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/durability"
 	"github.com/tristore/tristore/internal/extent/extenttest"
@@ -100,5 +102,24 @@ func TestOnlyTheStripesThatASlotLacksAreWeakBesideALoss(t *testing.T) {
 		count, err := findWeakCount()
 		extenttest.RequireNoError(t, err)
 		extenttest.RequireEqual(t, "weak stripes", count, 13)
+	})
+}
+
+// Neither the map nor the rows show the failures, because the gateway is cut off from control.
+func TestDrivesThatAnswerAsFailedDoNotCountWithoutControl(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		stripe := durability.LocateStripe(f.writeRecords(f.startWriter(writerConfig{}), 1000)[0].Locator)
+		time.Sleep(time.Second)
+		evidence := &durability.Evidence{Map: f.Source.Map(), Err: context.DeadlineExceeded}
+		holders := stripe.Geometry.Slots()
+		for failedCount := 1; failedCount <= 2; failedCount++ {
+			f.Nodes[failedCount-1].Service.Close()
+			for name, holders := range map[string]*erasure.SlotSet{"a completion": nil, "a slow PUT": &holders} {
+				candidates := []durability.Candidate{{Stripe: stripe, Evidence: evidence, Holders: holders}}
+				weak, err := durability.FindWeakStripes(t.Context(), f.Source.Map(), f.Client, candidates)
+				extenttest.RequireNoError(t, err)
+				extenttest.RequireEqual(t, fmt.Sprintf("weak stripes of %s with %d failed drives", name, failedCount), len(weak), failedCount-1)
+			}
+		}
 	})
 }

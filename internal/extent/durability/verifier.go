@@ -3,6 +3,7 @@ package durability
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -22,6 +24,7 @@ const (
 	verificationTimeout = 2 * time.Second
 	// verificationAttemptCount keeps one pause of this process, however long, from making every drive count as silent.
 	verificationAttemptCount = 2
+	busyRetryInterval        = 100 * time.Millisecond
 )
 
 // verifier asks the online drives of clusterMap.
@@ -41,7 +44,9 @@ func (v *verifier) verifyStripe(ctx context.Context, stripe Stripe, slots erasur
 	}))
 	for range verificationAttemptCount {
 		attemptContext, cancel := context.WithTimeout(ctx, verificationTimeout)
-		valid, invalid = v.verifyBlocks(attemptContext, stripe, slots, stripe.Blocks)
+		attemptValid, attemptInvalid := v.verifyBlocks(attemptContext, stripe, slots, stripe.Blocks)
+		invalid = invalid.Union(attemptInvalid) // A drive that has answered may be silent in the next attempt.
+		valid = valid.Union(attemptValid).Subtract(invalid)
 		hasTimedOut := attemptContext.Err() != nil
 		cancel()
 		if !hasTimedOut {
@@ -105,13 +110,9 @@ func (v *verifier) verifyBlocks(ctx context.Context, stripe Stripe, slots erasur
 		if !v.clusterMap.IsDriveOnline(shard.DriveID) || ctx.Err() != nil {
 			return
 		}
-		isValid := true
-		for start := blocks.Start; isValid && start < blocks.End; start += drive.MaxRequestBlocks {
-			states, err := v.drives.Verify(ctx, drive.ClassClient, shard, start, min(blocks.End-start, drive.MaxRequestBlocks))
-			if err != nil {
-				return
-			}
-			isValid = states.AllValid()
+		isValid, err := v.verifyShard(ctx, shard, blocks)
+		if err != nil {
+			return
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -122,4 +123,21 @@ func (v *verifier) verifyBlocks(ctx context.Context, stripe Stripe, slots erasur
 		}
 	})
 	return valid, invalid
+}
+
+// verifyShard returns an error if the node gives no verdict. A drive that its node calls unavailable has no valid block,
+// although an old map may still show it as online.
+func (v *verifier) verifyShard(ctx context.Context, shard drive.Shard, blocks format.BlockRange) (isValid bool, err error) {
+	for start := blocks.Start; start < blocks.End; {
+		switch states, err := v.drives.Verify(ctx, drive.ClassClient, shard, start, min(blocks.End-start, drive.MaxRequestBlocks)); {
+		case errors.Is(err, drive.ErrBusy) && timing.Sleep(ctx, busyRetryInterval):
+		case errors.Is(err, drive.ErrUnavailable), err == nil && !states.AllValid():
+			return false, nil
+		case err != nil:
+			return false, err
+		default:
+			start += drive.MaxRequestBlocks
+		}
+	}
+	return true, nil
 }
