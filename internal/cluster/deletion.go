@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"errors"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -42,6 +44,25 @@ func NewDeletionState(group *clusterpb.Group, rows []*clusterpb.Extent, quaranti
 		state.Extents[row.Id] = row
 	}
 	return state
+}
+
+const (
+	// maxOutputCount keeps the name of a tombstone, which has Extent.OutputIds, within 255 bytes.
+	maxOutputCount = 12
+	// UnknownOutputID stands for the outputs that exceed maxOutputCount. No extent has it.
+	UnknownOutputID uint64 = math.MaxUint64
+)
+
+// AddOutput records in input that its records may be relocated to outputID, and reports whether input has changed.
+func AddOutput(input *clusterpb.Extent, outputID uint64) bool {
+	if slices.Contains(input.OutputIds, outputID) || slices.Contains(input.OutputIds, UnknownOutputID) {
+		return false
+	}
+	if len(input.OutputIds) >= maxOutputCount {
+		outputID = UnknownOutputID
+	}
+	input.OutputIds = append(input.OutputIds, outputID)
+	return true
 }
 
 // CountDanglingEntries returns the number of locators that addressed no stored record at their last audit.

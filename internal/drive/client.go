@@ -360,12 +360,12 @@ func (c *Client) ListShardFiles(ctx context.Context, address Address, groupID ui
 }
 
 // ListGroupFiles is ListShardFiles that also returns the extents of which the drive has a tombstone.
-func (c *Client) ListGroupFiles(ctx context.Context, address Address, groupID uint32) (files []ShardFile, tombstoneExtentIDs []uint64, err error) {
+func (c *Client) ListGroupFiles(ctx context.Context, address Address, groupID uint32) (files []ShardFile, tombstones []Tombstone, err error) {
 	response, err := listShardFilesMethod.Call(ctx, c.transport, address.NodeID, rpc.LaneRepair, &drivepb.GroupRequest{DriveId: address.DriveID, GroupId: groupID})
 	for _, file := range response.GetFiles() {
 		files = append(files, ShardFile{ExtentID: file.ExtentId, Slot: int(file.Slot), BlockCount: file.BlockCount})
 	}
-	return files, response.GetTombstoneExtentIds(), err
+	return files, decodeTombstones(response), err
 }
 
 // ListGroups returns the groups of which the drive may have shard files.

@@ -76,7 +76,9 @@ func (d *drive) listShardFiles(ctx context.Context, groupID uint32) (*drivepb.Sh
 	if err != nil {
 		return nil, err
 	}
-	list := &drivepb.ShardFileList{TombstoneExtentIds: table.replaceEntries(groupID, names)}
+	list := &drivepb.ShardFileList{}
+	listTombstones(list, groupID, names)
+	table.replaceEntries(groupID, names)
 	if err := d.recheckLengths(table); err != nil {
 		return nil, err
 	}
@@ -115,7 +117,7 @@ func (d *drive) forgetModifiedLengths(table *fileTable, groupID uint32) {
 }
 
 // replaceEntries makes the table hold the shard files among names.
-func (t *fileTable) replaceEntries(groupID uint32, names []string) (tombstoneExtentIDs []uint64) {
+func (t *fileTable) replaceEntries(groupID uint32, names []string) {
 	entries := make([]fileEntry, 0, len(names))
 	for _, name := range names {
 		if key, isShardFile := parseShardFileName(groupID, name); isShardFile {
@@ -124,13 +126,10 @@ func (t *fileTable) replaceEntries(groupID uint32, names []string) (tombstoneExt
 				entry = t.entries[index]
 			}
 			entries = append(entries, entry)
-		} else if extentID, isTombstone := parseTombstoneName(groupID, name); isTombstone {
-			tombstoneExtentIDs = append(tombstoneExtentIDs, extentID)
 		}
 	}
 	slices.SortFunc(entries, compareFileEntries)
 	t.entries = entries
-	return tombstoneExtentIDs
 }
 
 // recheckLengths forgets all lengths of table if a file has changed outside this process, because such a fault rarely affects one file.

@@ -23,67 +23,110 @@ var (
 	createTombstoneMethod = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](429, "drive.CreateTombstone", rpc.StorageNodes)
 )
 
-// tombstoneSuffix is short enough for a tombstone to fit the directory entry of a shard file in ext4.
+// tombstoneSuffix is short enough for a tombstone without outputs to fit the directory entry of a shard file in ext4.
 const tombstoneSuffix = ".del"
 
-// TombstonePath returns the path of the tombstone of an extent, relative to its drive directory.
-func TombstonePath(extentID uint64) string {
-	return fmt.Sprintf("%s/%016x%s", formatGroupDirectory(cluster.ExtentGroupID(extentID)), extentID, tombstoneSuffix)
+// Tombstone is the name of such a file.
+type Tombstone struct {
+	ExtentID uint64
+	// OutputIDs are those of the extent's row. They need release.RecordedOutputs.
+	OutputIDs []uint64
 }
 
-// parseTombstoneName returns false for a name that TombstonePath does not produce in the group.
-func parseTombstoneName(groupID uint32, name string) (extentID uint64, isTombstone bool) {
-	extentID, err := strconv.ParseUint(strings.TrimSuffix(name, tombstoneSuffix), 16, 64)
-	return extentID, err == nil && TombstonePath(extentID) == formatGroupDirectory(groupID)+"/"+name
+// TombstonePath returns the path of the tombstone of an extent, relative to its drive directory.
+func TombstonePath(extentID uint64, outputIDs ...uint64) string {
+	path := fmt.Appendf(nil, "%s/%016x", formatGroupDirectory(cluster.ExtentGroupID(extentID)), extentID)
+	for _, outputID := range outputIDs {
+		path = fmt.Appendf(path, ".%016x", outputID)
+	}
+	return string(path) + tombstoneSuffix
+}
+
+// listTombstones adds to list those of a group's file names that TombstonePath produces.
+func listTombstones(list *drivepb.ShardFileList, groupID uint32, names []string) {
+	for _, name := range names {
+		stem, hasSuffix := strings.CutSuffix(name, tombstoneSuffix)
+		if !hasSuffix {
+			continue
+		}
+		var extentIDs []uint64
+		for text := range strings.SplitSeq(stem, ".") {
+			extentID, _ := strconv.ParseUint(text, 16, 64) // After an error, the path differs.
+			extentIDs = append(extentIDs, extentID)
+		}
+		switch {
+		case TombstonePath(extentIDs[0], extentIDs[1:]...) != formatGroupDirectory(groupID)+"/"+name:
+		case len(extentIDs) == 1:
+			list.TombstoneExtentIds = append(list.TombstoneExtentIds, extentIDs[0])
+		default:
+			list.RepackedTombstones = append(list.RepackedTombstones, &drivepb.RepackedTombstone{ExtentId: extentIDs[0], OutputIds: extentIDs[1:]})
+		}
+	}
+}
+
+func decodeTombstones(list *drivepb.ShardFileList) (tombstones []Tombstone) {
+	for _, extentID := range list.GetTombstoneExtentIds() {
+		tombstones = append(tombstones, Tombstone{ExtentID: extentID})
+	}
+	for _, repacked := range list.GetRepackedTombstones() {
+		tombstones = append(tombstones, Tombstone{ExtentID: repacked.ExtentId, OutputIDs: repacked.OutputIds})
+	}
+	return tombstones
+}
+
+func newTombstoneRequest(class Class, shard Shard, outputIDs []uint64) *drivepb.ShardRequest {
+	request := newShardRequest(class, shard, 0, 0)
+	request.OutputIds = outputIDs
+	return request
 }
 
 // ReplaceWithTombstone is DeleteFinally that leaves a tombstone, unless the drive has no space for it even afterwards.
 // It needs release.ExtentTombstones.
-func (c *Client) ReplaceWithTombstone(ctx context.Context, shard Shard) error {
-	_, err := writeTombstoneMethod.Call(ctx, c.transport, shard.NodeID, rpc.LaneData, newShardRequest(ClassClient, shard, 0, 0))
+func (c *Client) ReplaceWithTombstone(ctx context.Context, shard Shard, outputIDs ...uint64) error {
+	_, err := writeTombstoneMethod.Call(ctx, c.transport, shard.NodeID, rpc.LaneData, newTombstoneRequest(ClassClient, shard, outputIDs))
 	return annotateError(shard, err)
 }
 
 // CreateTombstone is ReplaceWithTombstone that keeps the shard file. It needs release.EarlyTombstones.
-func (c *Client) CreateTombstone(ctx context.Context, shard Shard) error {
-	_, err := createTombstoneMethod.Call(ctx, c.transport, shard.NodeID, rpc.LaneData, newShardRequest(ClassClient, shard, 0, 0))
+func (c *Client) CreateTombstone(ctx context.Context, shard Shard, outputIDs ...uint64) error {
+	_, err := createTombstoneMethod.Call(ctx, c.transport, shard.NodeID, rpc.LaneData, newTombstoneRequest(ClassClient, shard, outputIDs))
 	return annotateError(shard, err)
 }
 
-// DeleteTombstone succeeds if the drive has no tombstone of extentID.
-func (c *Client) DeleteTombstone(ctx context.Context, address Address, extentID uint64) error {
+// DeleteTombstone succeeds if the drive has no tombstone of extentID with outputIDs.
+func (c *Client) DeleteTombstone(ctx context.Context, address Address, extentID uint64, outputIDs ...uint64) error {
 	shard := Shard{Address: address, ExtentID: extentID}
-	_, err := deleteTombstoneMethod.Call(ctx, c.transport, shard.NodeID, rpc.LaneRepair, newShardRequest(ClassRepair, shard, 0, 0))
+	_, err := deleteTombstoneMethod.Call(ctx, c.transport, shard.NodeID, rpc.LaneRepair, newTombstoneRequest(ClassRepair, shard, outputIDs))
 	return annotateError(shard, err)
 }
 
 func (s *Service) registerTombstoneHandlers() {
 	handleShardMethod(s, writeTombstoneMethod, func(_ context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
-		return &rpc.Empty{}, rpc.Payload{}, call.drive.replaceWithTombstone(call.key)
+		return &rpc.Empty{}, rpc.Payload{}, call.drive.replaceWithTombstone(call.key, call.OutputIds)
 	})
 	handleShardMethod(s, createTombstoneMethod, func(_ context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
-		return &rpc.Empty{}, rpc.Payload{}, call.drive.createTombstone(call.key)
+		return &rpc.Empty{}, rpc.Payload{}, call.drive.createTombstone(call.key, call.OutputIds)
 	})
 	handleShardMethod(s, deleteTombstoneMethod, func(_ context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
-		return &rpc.Empty{}, rpc.Payload{}, call.drive.deleteTombstone(call.key)
+		return &rpc.Empty{}, rpc.Payload{}, call.drive.deleteTombstone(call.key, call.OutputIds)
 	})
 }
 
 // replaceWithTombstone creates the tombstone first, so that a crash leaves at least one of the files. If that needs space,
 // the tombstone takes the inode and the directory entry of the shard file.
-func (d *drive) replaceWithTombstone(key fileKey) error {
+func (d *drive) replaceWithTombstone(key fileKey, outputIDs []uint64) error {
 	d.recordExtentDeletion(key.extentID)
-	createErr := d.createTombstone(key)
+	createErr := d.createTombstone(key, outputIDs)
 	if err := d.trim(key, 0, 0); err != nil || !errors.Is(createErr, ErrNoSpace) {
 		return errors.Join(createErr, err)
 	}
-	return d.createTombstone(key)
+	return d.createTombstone(key, outputIDs)
 }
 
 // createTombstone does nothing on a drive that never had a file of the group.
-func (d *drive) createTombstone(key fileKey) error {
+func (d *drive) createTombstone(key fileKey, outputIDs []uint64) error {
 	return d.runOnFile(key, func(*fileWriter) error {
-		file, err := d.filesystem.Open(TombstonePath(key.extentID), drivefs.ModeCreate)
+		file, err := d.filesystem.Open(TombstonePath(key.extentID, outputIDs...), drivefs.ModeCreate)
 		if errors.Is(err, fs.ErrNotExist) {
 			return d.checkDirectory()
 		}
@@ -95,9 +138,9 @@ func (d *drive) createTombstone(key fileKey) error {
 }
 
 // deleteTombstone does not sync: a tombstone that returns after a power loss is still true.
-func (d *drive) deleteTombstone(key fileKey) error {
+func (d *drive) deleteTombstone(key fileKey, outputIDs []uint64) error {
 	return d.runOnFile(key, func(*fileWriter) error {
-		if err := d.filesystem.Remove(TombstonePath(key.extentID)); !errors.Is(err, fs.ErrNotExist) {
+		if err := d.filesystem.Remove(TombstonePath(key.extentID, outputIDs...)); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		return nil

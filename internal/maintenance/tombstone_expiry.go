@@ -10,12 +10,18 @@ import (
 
 // Tombstone locates the record of an extent's deletion.
 type Tombstone struct {
-	Address  drive.Address
-	ExtentID uint64
+	Address drive.Address
+	drive.Tombstone
+}
+
+// tombstoneKey is the comparable part of a Tombstone.
+type tombstoneKey struct {
+	address  drive.Address
+	extentID uint64
 }
 
 // ExpiredTombstones holds those that the last sweep has found while the recovery points were current.
-type ExpiredTombstones map[Tombstone]bool
+type ExpiredTombstones map[tombstoneKey]bool
 
 // Sweep deletes those of the listed tombstones after whose listing the recovery points were current in two consecutive
 // sweeps, and returns the set for the next one. One does not suffice, because control does not know the lag of a node that has just restarted.
@@ -32,9 +38,10 @@ func (previous ExpiredTombstones) Sweep(ctx context.Context, table cluster.Exten
 	expired := ExpiredTombstones{}
 	var failures []error
 	for _, tombstone := range listed {
-		expired[tombstone] = true
-		if previous[tombstone] {
-			failures = append(failures, drives.DeleteTombstone(ctx, tombstone.Address, tombstone.ExtentID))
+		key := tombstoneKey{tombstone.Address, tombstone.ExtentID}
+		expired[key] = true
+		if previous[key] {
+			failures = append(failures, drives.DeleteTombstone(ctx, tombstone.Address, tombstone.ExtentID, tombstone.OutputIDs...))
 		}
 	}
 	return expired, errors.Join(failures...)

@@ -25,11 +25,14 @@ import (
 // The tombstones of an extent prove that the lost history had no reference to it. A recovered row that has one was
 // therefore deleted, overwritten or relocated. The row is removed only if a relocation is excluded: every extent that
 // could hold a copy was scanned, was never written or has tombstones itself, and none has a record that could be that copy.
+// An output that has lost its row and all files is known only from the tombstones of its inputs.
 
 // driveEvidence is what the drives of some placement groups have.
 type driveEvidence struct {
 	// tombstoneSlots holds, by extent ID, the slots whose drives have a tombstone.
 	tombstoneSlots map[uint64]erasure.SlotSet
+	// outputIDs holds, by extent ID, the outputs that any of its tombstones has.
+	outputIDs map[uint64][]uint64
 	// hasBlocks holds the extents with a shard file that is not empty.
 	hasBlocks map[uint64]bool
 	// listedSlots holds, by group ID, the slots whose drives have answered.
@@ -60,28 +63,61 @@ func (e driveEvidence) mayHoldCopies(clusterMap *cluster.Map, row *clusterpb.Ext
 	}
 }
 
-// collectEvidence lists the drives of the groups of extentIDs, and omits those that do not answer.
-func (c *Client) collectEvidence(ctx context.Context, clusterMap *cluster.Map, extentIDs []uint64) driveEvidence {
-	evidence := driveEvidence{tombstoneSlots: map[uint64]erasure.SlotSet{}, hasBlocks: map[uint64]bool{}, listedSlots: map[uint32]erasure.SlotSet{}}
-	groups := map[uint32]*clusterpb.Group{}
-	for _, extentID := range extentIDs {
-		if group := clusterMap.Groups[cluster.ExtentGroupID(extentID)]; group != nil {
-			groups[group.Id] = group
+// findUnscannedOutput returns a direct or indirect output of the collected extent inputID that is neither in isScanned nor
+// collected itself, or zero. The recursion ends, because an output is allocated after its inputs.
+func (e driveEvidence) findUnscannedOutput(inputID uint64, isScanned map[uint64]bool) uint64 {
+	for _, outputID := range e.outputIDs[inputID] {
+		if isScanned[outputID] {
+			continue
+		}
+		if !e.isCollected(outputID) || cluster.GetExtentSequence(outputID) <= cluster.GetExtentSequence(inputID) {
+			return outputID
+		}
+		if unscannedID := e.findUnscannedOutput(outputID, isScanned); unscannedID != 0 {
+			return unscannedID
 		}
 	}
+	return 0
+}
+
+// collectEvidence lists the drives of the groups of extentIDs, and of the outputs that their tombstones have.
+func (c *Client) collectEvidence(ctx context.Context, clusterMap *cluster.Map, extentIDs []uint64) driveEvidence {
+	evidence := driveEvidence{
+		tombstoneSlots: map[uint64]erasure.SlotSet{}, outputIDs: map[uint64][]uint64{}, hasBlocks: map[uint64]bool{}, listedSlots: map[uint32]erasure.SlotSet{},
+	}
+	isListed := map[uint32]bool{}
+	for {
+		var groups []*clusterpb.Group
+		for _, extentID := range extentIDs {
+			if group := clusterMap.Groups[cluster.ExtentGroupID(extentID)]; group != nil && !isListed[group.Id] {
+				groups, isListed[group.Id] = append(groups, group), true
+			}
+		}
+		if len(groups) == 0 {
+			return evidence
+		}
+		c.addGroupEvidence(ctx, clusterMap, groups, evidence)
+		extentIDs = slices.Concat(slices.Collect(maps.Values(evidence.outputIDs))...)
+	}
+}
+
+// addGroupEvidence lists the drives of groups, and omits those that do not answer.
+func (c *Client) addGroupEvidence(ctx context.Context, clusterMap *cluster.Map, groups []*clusterpb.Group, evidence driveEvidence) {
 	var mutex sync.Mutex
 	listDrive := func(group *clusterpb.Group, slot int) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		files, tombstoneExtentIDs, err := c.drives.ListGroupFiles(ctx, drive.LocateDrive(clusterMap, group.DriveIds[slot]), group.Id)
+		files, tombstones, err := c.drives.ListGroupFiles(ctx, drive.LocateDrive(clusterMap, group.DriveIds[slot]), group.Id)
 		if err != nil {
 			return
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		evidence.listedSlots[group.Id] = evidence.listedSlots[group.Id].With(slot)
-		for _, extentID := range tombstoneExtentIDs {
+		for _, tombstone := range tombstones {
+			extentID := tombstone.ExtentID
 			evidence.tombstoneSlots[extentID] = evidence.tombstoneSlots[extentID].With(slot)
+			evidence.outputIDs[extentID] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(evidence.outputIDs[extentID], tombstone.OutputIDs))))
 		}
 		for _, file := range files {
 			evidence.hasBlocks[file.ExtentID] = evidence.hasBlocks[file.ExtentID] || file.BlockCount > 0
@@ -96,7 +132,6 @@ func (c *Client) collectEvidence(ctx context.Context, clusterMap *cluster.Map, e
 		})
 	}
 	_ = listings.Wait() // No listing returns an error.
-	return evidence
 }
 
 // repeatDeletions removes the versions and uploads of the keys of search that the lost history has deleted, and returns
@@ -115,16 +150,20 @@ func (c *Client) repeatDeletions(ctx context.Context, search *copySearch) (delet
 		}
 	}
 	isFreed := map[uint64]bool{}
-	uncertainCount := 0
+	keptCounts := map[uint64]int{} // By the ID of the extent that may hold the copies.
 	for extentID := range search.isDangling {
-		if evidence.isCollected(extentID) && cluster.GetExtentSequence(extentID) > cluster.GetExtentSequence(lastUncertainID) {
+		switch outputID := evidence.findUnscannedOutput(extentID, search.isScanned); {
+		case !evidence.isCollected(extentID):
+		case cluster.GetExtentSequence(extentID) <= cluster.GetExtentSequence(lastUncertainID):
+			keptCounts[lastUncertainID]++
+		case outputID != 0:
+			keptCounts[outputID]++
+		default:
 			isFreed[extentID] = true
-		} else if evidence.isCollected(extentID) {
-			uncertainCount++
 		}
 	}
-	if uncertainCount > 0 {
-		c.reportProgress("the rows of %d collected extents are kept, because extent %016x cannot be read and may hold their repacked copies", uncertainCount, lastUncertainID)
+	for _, extentID := range slices.Sorted(maps.Keys(keptCounts)) {
+		c.reportProgress("the rows of %d collected extents are kept, because extent %016x cannot be read and may hold their repacked copies", keptCounts[extentID], extentID)
 	}
 	if len(isFreed) == 0 {
 		return nil, ctx.Err()

@@ -38,6 +38,8 @@ type copySearch struct {
 	recordsByKey map[index.Key][]format.RecordEntry
 	// unscannedRows are the later extents whose records may be missing from recordsByKey.
 	unscannedRows []*clusterpb.Extent
+	// isScanned holds the later extents whose records are all in recordsByKey.
+	isScanned map[uint64]bool
 	// unnamedKeys has, for each extent with a readable name table, the selected keys by the index of their name.
 	unnamedKeys map[uint64]map[uint32]index.Key
 	// mutex guards the fields during the scans.
@@ -46,7 +48,9 @@ type copySearch struct {
 
 // searchCopies scans the extents to which the repacker may have copied the records of entries.
 func (c *Client) searchCopies(ctx context.Context, extentReader *reader.Reader, entries []audit.DanglingEntry, table filteredTable) (*copySearch, error) {
-	search := &copySearch{isDangling: map[uint64]bool{}, recordsByKey: map[index.Key][]format.RecordEntry{}, unnamedKeys: map[uint64]map[uint32]index.Key{}}
+	search := &copySearch{
+		isDangling: map[uint64]bool{}, isScanned: map[uint64]bool{}, recordsByKey: map[index.Key][]format.RecordEntry{}, unnamedKeys: map[uint64]map[uint32]index.Key{},
+	}
 	var firstSequence uint64 = math.MaxUint64
 	for _, entry := range entries {
 		search.isDangling[entry.ExtentID] = true
@@ -81,6 +85,8 @@ func (c *Client) searchCopies(ctx context.Context, extentReader *reader.Reader, 
 					postponedRows = append(postponedRows, row)
 				} else if !search.addRecords(records) || !isComplete {
 					search.unscannedRows = append(search.unscannedRows, row)
+				} else {
+					search.isScanned[row.Id] = true
 				}
 				return nil
 			})

@@ -82,6 +82,12 @@ const ExtentTombstones = Release050
 // EarlyTombstones adds the method drive.CreateTombstone.
 const EarlyTombstones = Release060
 
+// RecordedOutputs adds the outputs of a repacked extent to its row and to its tombstones.
+const RecordedOutputs = Release060
+
+// SurveyedLogs adds the flag of a deletion state without which a quarantine waits for the leaders of the index to show a current log.
+const SurveyedLogs = Release060
+
 // QuarantineHolds adds the holds of running undelete commands to the header.
 const QuarantineHolds = Release060
 

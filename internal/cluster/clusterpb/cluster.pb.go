@@ -4585,8 +4585,10 @@ type Extent struct {
 	NameTableId          uint64 `protobuf:"fixed64,140,opt,name=name_table_id,json=nameTableId,proto3" json:"name_table_id,omitempty"`                           // The extent with the table that has replaced the first one, or zero.
 	HasUnreferencedNames bool   `protobuf:"varint,141,opt,name=has_unreferenced_names,json=hasUnreferencedNames,proto3" json:"has_unreferenced_names,omitempty"` // In that table, at the last measurement.
 	LacksNames           bool   `protobuf:"varint,142,opt,name=lacks_names,json=lacksNames,proto3" json:"lacks_names,omitempty"`                                 // Only a search of the whole index can prove the extent unreferenced.
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The extents to which the repacker may have relocated records. See cluster.AddOutput. It needs release.RecordedOutputs.
+	OutputIds     []uint64 `protobuf:"fixed64,143,rep,packed,name=output_ids,json=outputIds,proto3" json:"output_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Extent) Reset() {
@@ -4848,6 +4850,13 @@ func (x *Extent) GetLacksNames() bool {
 		return x.LacksNames
 	}
 	return false
+}
+
+func (x *Extent) GetOutputIds() []uint64 {
+	if x != nil {
+		return x.OutputIds
+	}
+	return nil
 }
 
 // SkippedShard is a shard file whose drive has acknowledged its first block_count blocks, which end with a unit.
@@ -6078,7 +6087,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x03put\x18\x05 \x01(\bR\x03put\x12'\n" +
 	"\x0fdelete_versions\x18= \x01(\bR\x0edeleteVersions\x12\x12\n" +
 	"\x04lock\x18> \x01(\bR\x04lock\x12+\n" +
-	"\x11bypass_governance\x18? \x01(\bR\x10bypassGovernance\"\x98\v\n" +
+	"\x11bypass_governance\x18? \x01(\bR\x10bypassGovernance\"\xb8\v\n" +
 	"\x06Extent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x124\n" +
@@ -6117,7 +6126,9 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\rname_table_id\x18\x8c\x01 \x01(\x06R\vnameTableId\x125\n" +
 	"\x16has_unreferenced_names\x18\x8d\x01 \x01(\bR\x14hasUnreferencedNames\x12 \n" +
 	"\vlacks_names\x18\x8e\x01 \x01(\bR\n" +
-	"lacksNames\".\n" +
+	"lacksNames\x12\x1e\n" +
+	"\n" +
+	"output_ids\x18\x8f\x01 \x03(\x06R\toutputIds\".\n" +
 	"\x05State\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\n" +
 	"\n" +

@@ -1279,6 +1279,11 @@ func (m *Extent) CloneVT() *Extent {
 		}
 		r.SkippedShards = tmpContainer
 	}
+	if rhs := m.OutputIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OutputIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3647,6 +3652,15 @@ func (this *Extent) EqualVT(that *Extent) bool {
 	}
 	if this.LacksNames != that.LacksNames {
 		return false
+	}
+	if len(this.OutputIds) != len(that.OutputIds) {
+		return false
+	}
+	for i, vx := range this.OutputIds {
+		vy := that.OutputIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -7796,6 +7810,17 @@ func (m *Extent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OutputIds) > 0 {
+		for iNdEx := len(m.OutputIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OutputIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OutputIds)*8))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xfa
+	}
 	if m.LacksNames {
 		i--
 		if m.LacksNames {
@@ -10352,6 +10377,9 @@ func (m *Extent) SizeVT() (n int) {
 	}
 	if m.LacksNames {
 		n += 3
+	}
+	if len(m.OutputIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.OutputIds)*8)) + len(m.OutputIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -21111,6 +21139,58 @@ func (m *Extent) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksNames = bool(v != 0)
+		case 143:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.OutputIds = append(m.OutputIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.OutputIds) == 0 {
+					m.OutputIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.OutputIds = append(m.OutputIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutputIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -35,6 +35,7 @@ type ShardRequest struct {
 	IsExtentDeleted bool                   `protobuf:"varint,9,opt,name=is_extent_deleted,json=isExtentDeleted,proto3" json:"is_extent_deleted,omitempty"` // Of a trim: later writes to the extent are refused.
 	ReadId          uint64                 `protobuf:"fixed64,10,opt,name=read_id,json=readId,proto3" json:"read_id,omitempty"`                            // Of a read that its sender may cancel, and of that cancellation. It is random.
 	Margin          uint32                 `protobuf:"varint,11,opt,name=margin,proto3" json:"margin,omitempty"`                                           // Of the extent that a repair class rebuilds. Lower margins are served first.
+	OutputIds       []uint64               `protobuf:"fixed64,12,rep,packed,name=output_ids,json=outputIds,proto3" json:"output_ids,omitempty"`            // Of a tombstone.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -144,6 +145,13 @@ func (x *ShardRequest) GetMargin() uint32 {
 		return x.Margin
 	}
 	return 0
+}
+
+func (x *ShardRequest) GetOutputIds() []uint64 {
+	if x != nil {
+		return x.OutputIds
+	}
+	return nil
 }
 
 type BlockStates struct {
@@ -315,7 +323,8 @@ func (x *GroupRequest) GetRequiresMap() bool {
 type ShardFileList struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Files              []*ShardFile           `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
-	TombstoneExtentIds []uint64               `protobuf:"fixed64,2,rep,packed,name=tombstone_extent_ids,json=tombstoneExtentIds,proto3" json:"tombstone_extent_ids,omitempty"`
+	TombstoneExtentIds []uint64               `protobuf:"fixed64,2,rep,packed,name=tombstone_extent_ids,json=tombstoneExtentIds,proto3" json:"tombstone_extent_ids,omitempty"` // The tombstones without outputs.
+	RepackedTombstones []*RepackedTombstone   `protobuf:"bytes,3,rep,name=repacked_tombstones,json=repackedTombstones,proto3" json:"repacked_tombstones,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -364,6 +373,66 @@ func (x *ShardFileList) GetTombstoneExtentIds() []uint64 {
 	return nil
 }
 
+func (x *ShardFileList) GetRepackedTombstones() []*RepackedTombstone {
+	if x != nil {
+		return x.RepackedTombstones
+	}
+	return nil
+}
+
+// RepackedTombstone needs release.RecordedOutputs.
+type RepackedTombstone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ExtentId      uint64                 `protobuf:"fixed64,1,opt,name=extent_id,json=extentId,proto3" json:"extent_id,omitempty"`
+	OutputIds     []uint64               `protobuf:"fixed64,2,rep,packed,name=output_ids,json=outputIds,proto3" json:"output_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepackedTombstone) Reset() {
+	*x = RepackedTombstone{}
+	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepackedTombstone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepackedTombstone) ProtoMessage() {}
+
+func (x *RepackedTombstone) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepackedTombstone.ProtoReflect.Descriptor instead.
+func (*RepackedTombstone) Descriptor() ([]byte, []int) {
+	return file_internal_drive_drivepb_drive_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RepackedTombstone) GetExtentId() uint64 {
+	if x != nil {
+		return x.ExtentId
+	}
+	return 0
+}
+
+func (x *RepackedTombstone) GetOutputIds() []uint64 {
+	if x != nil {
+		return x.OutputIds
+	}
+	return nil
+}
+
 type ShardFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ExtentId      uint64                 `protobuf:"fixed64,1,opt,name=extent_id,json=extentId,proto3" json:"extent_id,omitempty"`
@@ -375,7 +444,7 @@ type ShardFile struct {
 
 func (x *ShardFile) Reset() {
 	*x = ShardFile{}
-	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[5]
+	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +456,7 @@ func (x *ShardFile) String() string {
 func (*ShardFile) ProtoMessage() {}
 
 func (x *ShardFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[5]
+	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +469,7 @@ func (x *ShardFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardFile.ProtoReflect.Descriptor instead.
 func (*ShardFile) Descriptor() ([]byte, []int) {
-	return file_internal_drive_drivepb_drive_proto_rawDescGZIP(), []int{5}
+	return file_internal_drive_drivepb_drive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardFile) GetExtentId() uint64 {
@@ -433,7 +502,7 @@ type GroupList struct {
 
 func (x *GroupList) Reset() {
 	*x = GroupList{}
-	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[6]
+	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +514,7 @@ func (x *GroupList) String() string {
 func (*GroupList) ProtoMessage() {}
 
 func (x *GroupList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[6]
+	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +527,7 @@ func (x *GroupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupList.ProtoReflect.Descriptor instead.
 func (*GroupList) Descriptor() ([]byte, []int) {
-	return file_internal_drive_drivepb_drive_proto_rawDescGZIP(), []int{6}
+	return file_internal_drive_drivepb_drive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupList) GetGroupIds() []uint32 {
@@ -472,7 +541,7 @@ var File_internal_drive_drivepb_drive_proto protoreflect.FileDescriptor
 
 const file_internal_drive_drivepb_drive_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/drive/drivepb/drive.proto\x12\x0etristore.drive\"\xd8\x02\n" +
+	"\"internal/drive/drivepb/drive.proto\x12\x0etristore.drive\"\xf7\x02\n" +
 	"\fShardRequest\x12\x19\n" +
 	"\bdrive_id\x18\x01 \x01(\x06R\adriveId\x12\x1b\n" +
 	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12\x12\n" +
@@ -489,7 +558,9 @@ const file_internal_drive_drivepb_drive_proto_rawDesc = "" +
 	"\x11is_extent_deleted\x18\t \x01(\bR\x0fisExtentDeleted\x12\x17\n" +
 	"\aread_id\x18\n" +
 	" \x01(\x06R\x06readId\x12\x16\n" +
-	"\x06margin\x18\v \x01(\rR\x06margin\"I\n" +
+	"\x06margin\x18\v \x01(\rR\x06margin\x12\x1d\n" +
+	"\n" +
+	"output_ids\x18\f \x03(\x06R\toutputIds\"I\n" +
 	"\vBlockStates\x12\x16\n" +
 	"\x06states\x18\x01 \x01(\fR\x06states\x12\"\n" +
 	"\rdrive_time_us\x18\x02 \x01(\x04R\vdriveTimeUs\"-\n" +
@@ -503,10 +574,15 @@ const file_internal_drive_drivepb_drive_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12!\n" +
-	"\frequires_map\x18\x04 \x01(\bR\vrequiresMap\"r\n" +
+	"\frequires_map\x18\x04 \x01(\bR\vrequiresMap\"\xc6\x01\n" +
 	"\rShardFileList\x12/\n" +
 	"\x05files\x18\x01 \x03(\v2\x19.tristore.drive.ShardFileR\x05files\x120\n" +
-	"\x14tombstone_extent_ids\x18\x02 \x03(\x06R\x12tombstoneExtentIds\"]\n" +
+	"\x14tombstone_extent_ids\x18\x02 \x03(\x06R\x12tombstoneExtentIds\x12R\n" +
+	"\x13repacked_tombstones\x18\x03 \x03(\v2!.tristore.drive.RepackedTombstoneR\x12repackedTombstones\"O\n" +
+	"\x11RepackedTombstone\x12\x1b\n" +
+	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x1d\n" +
+	"\n" +
+	"output_ids\x18\x02 \x03(\x06R\toutputIds\"]\n" +
 	"\tShardFile\x12\x1b\n" +
 	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x1f\n" +
@@ -527,23 +603,25 @@ func file_internal_drive_drivepb_drive_proto_rawDescGZIP() []byte {
 	return file_internal_drive_drivepb_drive_proto_rawDescData
 }
 
-var file_internal_drive_drivepb_drive_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_drive_drivepb_drive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_drive_drivepb_drive_proto_goTypes = []any{
-	(*ShardRequest)(nil),  // 0: tristore.drive.ShardRequest
-	(*BlockStates)(nil),   // 1: tristore.drive.BlockStates
-	(*FileLength)(nil),    // 2: tristore.drive.FileLength
-	(*GroupRequest)(nil),  // 3: tristore.drive.GroupRequest
-	(*ShardFileList)(nil), // 4: tristore.drive.ShardFileList
-	(*ShardFile)(nil),     // 5: tristore.drive.ShardFile
-	(*GroupList)(nil),     // 6: tristore.drive.GroupList
+	(*ShardRequest)(nil),      // 0: tristore.drive.ShardRequest
+	(*BlockStates)(nil),       // 1: tristore.drive.BlockStates
+	(*FileLength)(nil),        // 2: tristore.drive.FileLength
+	(*GroupRequest)(nil),      // 3: tristore.drive.GroupRequest
+	(*ShardFileList)(nil),     // 4: tristore.drive.ShardFileList
+	(*RepackedTombstone)(nil), // 5: tristore.drive.RepackedTombstone
+	(*ShardFile)(nil),         // 6: tristore.drive.ShardFile
+	(*GroupList)(nil),         // 7: tristore.drive.GroupList
 }
 var file_internal_drive_drivepb_drive_proto_depIdxs = []int32{
-	5, // 0: tristore.drive.ShardFileList.files:type_name -> tristore.drive.ShardFile
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	6, // 0: tristore.drive.ShardFileList.files:type_name -> tristore.drive.ShardFile
+	5, // 1: tristore.drive.ShardFileList.repacked_tombstones:type_name -> tristore.drive.RepackedTombstone
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_drive_drivepb_drive_proto_init() }
@@ -557,7 +635,7 @@ func file_internal_drive_drivepb_drive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_drive_drivepb_drive_proto_rawDesc), len(file_internal_drive_drivepb_drive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,6 +36,11 @@ func (m *ShardRequest) CloneVT() *ShardRequest {
 	r.IsExtentDeleted = m.IsExtentDeleted
 	r.ReadId = m.ReadId
 	r.Margin = m.Margin
+	if rhs := m.OutputIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OutputIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -123,6 +128,13 @@ func (m *ShardFileList) CloneVT() *ShardFileList {
 		copy(tmpContainer, rhs)
 		r.TombstoneExtentIds = tmpContainer
 	}
+	if rhs := m.RepackedTombstones; rhs != nil {
+		tmpContainer := make([]*RepackedTombstone, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RepackedTombstones = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -131,6 +143,28 @@ func (m *ShardFileList) CloneVT() *ShardFileList {
 }
 
 func (m *ShardFileList) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *RepackedTombstone) CloneVT() *RepackedTombstone {
+	if m == nil {
+		return (*RepackedTombstone)(nil)
+	}
+	r := new(RepackedTombstone)
+	r.ExtentId = m.ExtentId
+	if rhs := m.OutputIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OutputIds = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *RepackedTombstone) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -212,6 +246,15 @@ func (this *ShardRequest) EqualVT(that *ShardRequest) bool {
 	}
 	if this.Margin != that.Margin {
 		return false
+	}
+	if len(this.OutputIds) != len(that.OutputIds) {
+		return false
+	}
+	for i, vx := range this.OutputIds {
+		vy := that.OutputIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -324,11 +367,56 @@ func (this *ShardFileList) EqualVT(that *ShardFileList) bool {
 			return false
 		}
 	}
+	if len(this.RepackedTombstones) != len(that.RepackedTombstones) {
+		return false
+	}
+	for i, vx := range this.RepackedTombstones {
+		vy := that.RepackedTombstones[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RepackedTombstone{}
+			}
+			if q == nil {
+				q = &RepackedTombstone{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *ShardFileList) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ShardFileList)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RepackedTombstone) EqualVT(that *RepackedTombstone) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.ExtentId != that.ExtentId {
+		return false
+	}
+	if len(this.OutputIds) != len(that.OutputIds) {
+		return false
+	}
+	for i, vx := range this.OutputIds {
+		vy := that.OutputIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RepackedTombstone) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RepackedTombstone)
 	if !ok {
 		return false
 	}
@@ -413,6 +501,15 @@ func (m *ShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OutputIds) > 0 {
+		for iNdEx := len(m.OutputIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OutputIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OutputIds)*8))
+		i--
+		dAtA[i] = 0x62
 	}
 	if m.Margin != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Margin))
@@ -657,6 +754,18 @@ func (m *ShardFileList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RepackedTombstones) > 0 {
+		for iNdEx := len(m.RepackedTombstones) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RepackedTombstones[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if len(m.TombstoneExtentIds) > 0 {
 		for iNdEx := len(m.TombstoneExtentIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -677,6 +786,54 @@ func (m *ShardFileList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa
 		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *RepackedTombstone) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RepackedTombstone) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RepackedTombstone) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OutputIds) > 0 {
+		for iNdEx := len(m.OutputIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OutputIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OutputIds)*8))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.ExtentId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExtentId))
+		i--
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -822,6 +979,9 @@ func (m *ShardRequest) SizeVT() (n int) {
 	if m.Margin != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Margin))
 	}
+	if len(m.OutputIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.OutputIds)*8)) + len(m.OutputIds)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -892,6 +1052,28 @@ func (m *ShardFileList) SizeVT() (n int) {
 	}
 	if len(m.TombstoneExtentIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.TombstoneExtentIds)*8)) + len(m.TombstoneExtentIds)*8
+	}
+	if len(m.RepackedTombstones) > 0 {
+		for _, e := range m.RepackedTombstones {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RepackedTombstone) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ExtentId != 0 {
+		n += 9
+	}
+	if len(m.OutputIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.OutputIds)*8)) + len(m.OutputIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1145,6 +1327,58 @@ func (m *ShardRequest) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 12:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.OutputIds = append(m.OutputIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.OutputIds) == 0 {
+					m.OutputIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.OutputIds = append(m.OutputIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutputIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -1575,6 +1809,153 @@ func (m *ShardFileList) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field TombstoneExtentIds", wireType)
+			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepackedTombstones", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RepackedTombstones = append(m.RepackedTombstones, &RepackedTombstone{})
+			if err := m.RepackedTombstones[len(m.RepackedTombstones)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RepackedTombstone) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RepackedTombstone: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RepackedTombstone: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtentId", wireType)
+			}
+			m.ExtentId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExtentId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.OutputIds = append(m.OutputIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.OutputIds) == 0 {
+					m.OutputIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.OutputIds = append(m.OutputIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutputIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

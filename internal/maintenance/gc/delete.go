@@ -138,7 +138,9 @@ func (c *collector) deleteExtent(ctx context.Context, quarantined *clusterpb.Ext
 	clusterMap := c.Source.Map()
 	deleteShard := func(shard drive.Shard) error { return c.config.Drives.DeleteFinally(ctx, shard) }
 	if needsTombstones(clusterMap, quarantined, state) {
-		deleteShard = func(shard drive.Shard) error { return c.config.Drives.ReplaceWithTombstone(ctx, shard) }
+		deleteShard = func(shard drive.Shard) error {
+			return c.config.Drives.ReplaceWithTombstone(ctx, shard, quarantined.OutputIds...)
+		}
 	}
 	return runOnShards(clusterMap, state.Group, extentID, deleteShard)
 }

@@ -178,9 +178,9 @@ func (s *sweeper) visitShardFiles(ctx context.Context, groupID uint32, visit fun
 		}
 		address := drive.LocateDrive(clusterMap, driveID)
 		files, err := maintenance.CallWithTimeout(ctx, func(ctx context.Context) ([]drive.ShardFile, error) {
-			files, extentIDs, err := s.config.Drives.ListGroupFiles(ctx, address, groupID)
-			for _, extentID := range extentIDs {
-				tombstones = append(tombstones, maintenance.Tombstone{Address: address, ExtentID: extentID})
+			files, listed, err := s.config.Drives.ListGroupFiles(ctx, address, groupID)
+			for _, tombstone := range listed {
+				tombstones = append(tombstones, maintenance.Tombstone{Address: address, Tombstone: tombstone})
 			}
 			return files, err
 		})

@@ -34,6 +34,8 @@ func (c *collector) createTombstones(ctx context.Context, quarantined *clusterpb
 	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
 	defer cancel()
 	// A drive can lack the space until its shard file is deleted, and is asked again then.
-	_ = runOnShards(clusterMap, state.Group, quarantined.Id, func(shard drive.Shard) error { return c.config.Drives.CreateTombstone(ctx, shard) })
+	_ = runOnShards(clusterMap, state.Group, quarantined.Id, func(shard drive.Shard) error {
+		return c.config.Drives.CreateTombstone(ctx, shard, quarantined.OutputIds...)
+	})
 	return nil
 }

@@ -43,7 +43,8 @@
 //  3. It seals the output and reads every block back from the drives. The records must match the checksums of
 //     their inputs, and the parity must match the data. Control replicas in two sites must agree that no slot is
 //     missing.
-//  4. It replaces the locators by compare-and-swap under the output's epoch, at most 1,000 per second.
+//  4. It records the output in the rows of its inputs, and replaces the locators by compare-and-swap under the
+//     output's epoch, at most 1,000 per second.
 //  5. The collector proves the inputs unreferenced and quarantines them. After a failure, it reclaims the output
 //     instead.
 //

@@ -10,10 +10,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/maintenance"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -22,6 +24,9 @@ const (
 	relocationBatchSize = 128
 	relocationPause     = 128 * time.Millisecond
 )
+
+// concurrentRowUpdates rows of inputs are updated at once. Each update takes two or three round trips between sites.
+const concurrentRowUpdates = 32
 
 // runsPerBatch runs of consecutive keys form a batch.
 const runsPerBatch = 8
@@ -37,8 +42,42 @@ func divideIntoBatches[Record any](sorted []Record) [][]Record {
 	return batches
 }
 
+// recordOutput adds outputID to the rows of the inputs of records. Their tombstones then show a metadata recovery that
+// the records were not deleted, even if nothing else remains of the output.
+func (r *Rewriter) recordOutput(ctx context.Context, outputID uint64, records []*outputRecord) error {
+	if !r.Source.Map().Supports(release.RecordedOutputs) {
+		return nil
+	}
+	isInput := map[uint64]bool{}
+	for _, record := range records {
+		for _, source := range record.sources {
+			isInput[source.ExtentId] = true
+		}
+	}
+	var updates errgroup.Group
+	updates.SetLimit(concurrentRowUpdates)
+	for inputID := range isInput {
+		updates.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
+			defer cancel()
+			row, err := r.Table.GetExtent(ctx, inputID)
+			if err == nil {
+				_, err = cluster.ModifyExtent(ctx, r.Table, row, func(current *clusterpb.Extent) bool { return cluster.AddOutput(current, outputID) })
+			}
+			if err != nil && !errors.Is(err, cluster.ErrExtentNotFound) { // No row refers to a deleted input.
+				return fmt.Errorf("record output %x in extent %x: %w", outputID, inputID, err)
+			}
+			return nil
+		})
+	}
+	return updates.Wait()
+}
+
 // relocateRecords makes the index refer to verified records.
 func (r *Rewriter) relocateRecords(ctx context.Context, output *packer.Extent, records []*outputRecord, plan *Plan) error {
+	if err := r.recordOutput(ctx, output.ID(), records); err != nil {
+		return err
+	}
 	slices.SortStableFunc(records, compareKeys)
 	for _, batch := range divideIntoBatches(records) {
 		r.hook.Reach(PointBeforeRelocate)

@@ -109,11 +109,11 @@ func (s *sweeper) sweepDrive(ctx context.Context, address drive.Address, wasClea
 			s.cleanMemberships[current] = true
 			continue
 		}
-		files, tombstoneExtentIDs, listErr := s.drives.ListGroupFiles(ctx, address, groupID)
+		files, tombstones, listErr := s.drives.ListGroupFiles(ctx, address, groupID)
 		err = errors.Join(err, listErr)
 		if !isMember {
-			for _, extentID := range tombstoneExtentIDs {
-				s.formerTombstones = append(s.formerTombstones, maintenance.Tombstone{Address: address, ExtentID: extentID})
+			for _, tombstone := range tombstones {
+				s.formerTombstones = append(s.formerTombstones, maintenance.Tombstone{Address: address, Tombstone: tombstone})
 			}
 		}
 		files = selectStaleFiles(files, group, address.DriveID)

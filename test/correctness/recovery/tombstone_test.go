@@ -20,11 +20,9 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/gc"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/object"
-	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/test/correctness/fixture"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 func makeFastCollectionOptions() testcluster.Options {
@@ -294,31 +292,53 @@ func TestRecoveryOfAFullClusterRemovesVersionsThatWereLocked(t *testing.T) {
 	})
 }
 
-// The log lacks a compaction, and every file of its output is lost, so nothing shows that the input's objects were relocated.
+// waitForCompaction deletes keys, and returns the extent to which keptKey is then moved.
+func waitForCompaction(f *fixture.Fixture, keys []string, keptKey string) (outputID uint64) {
+	inputID := f.GetExtentID(keptKey)
+	f.DeleteKeys(keys)
+	f.WaitUntil(func() error {
+		if outputID = f.GetExtentID(keptKey); outputID == inputID {
+			return errors.New("the extent is not compacted")
+		}
+		return nil
+	})
+	return outputID
+}
+
+// The log lacks the compactions. If every file of the last output is lost, only tombstones show that objects were relocated.
 func TestRecoveryListsTheObjectsOfAVanishedOutputAsDangling(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the lost object is listed as deleted`})
-	synctest.Test(t, func(t *testing.T) {
-		f := fixture.New(t, makeFastCollectionOptions())
-		deleted, kept := f.PutObjects(0, "deleted", 3), f.PutObjects(0, "kept", 1)
-		inputID := f.GetExtentID(kept[0])
-		time.Sleep(fixture.MaxLostWrites)
-		f.FailRecoveryExtentWrites()
-		f.DeleteKeys(deleted)
-		f.WaitUntil(func() error {
-			if f.GetExtentID(kept[0]) == inputID {
-				return errors.New("the extent is not compacted")
-			}
-			return nil
+	for name, test := range map[string]struct{ isCompactedTwice, isOutputLost bool }{
+		"the output is lost":          {isOutputLost: true},
+		"the second output is lost":   {isCompactedTwice: true, isOutputLost: true},
+		"the second output is intact": {isCompactedTwice: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := fixture.New(t, makeFastCollectionOptions())
+				deleted, kept := f.PutObjects(0, "deleted", 3), f.PutObjects(0, "kept", 1)
+				freedIDs := []uint64{f.GetExtentID(kept[0])}
+				time.Sleep(fixture.MaxLostWrites)
+				f.FailRecoveryExtentWrites()
+				if test.isCompactedTwice {
+					freedIDs = append(freedIDs, waitForCompaction(f, deleted[:2], kept[0]))
+				}
+				outputID := waitForCompaction(f, deleted, kept[0])
+				f.FreeExtentsOfFullCluster(freedIDs...)
+				f.Crash(f.ListNodes()...)
+				if test.isOutputLost {
+					removeShardFiles(f, outputID, erasure.AllSlots(12))
+				}
+				f.FailReads()
+				report := f.LoseAndRecoverMetadata(f.ListNodes()...)
+				if test.isOutputLost {
+					f.RequireReportedKeys(report, nil, slices.Concat(deleted, kept))
+					return
+				}
+				f.RequireReportedKeys(report, deleted, nil)
+				f.RequireKeys(0, kept, deleted)
+			})
 		})
-		outputID := f.GetExtentID(kept[0])
-		f.FreeExtentsOfFullCluster(inputID)
-		f.Crash(f.ListNodes()...)
-		removeShardFiles(f, outputID, erasure.AllSlots(12))
-		f.FailReads()
-		report := f.LoseAndRecoverMetadata(f.ListNodes()...)
-		if slices.ContainsFunc(report.DeletedKeys, func(key recovery.DanglingKey) bool { return key.Key == kept[0] }) {
-			t.Errorf("the lost object is listed as deleted, among %v", report.DeletedKeys)
-		}
-	})
+	}
 }
