@@ -194,6 +194,34 @@ func TestRepackerPausedUntilItsOutputIsDeletedCannotRelocate(t *testing.T) {
 	}, "repack_age=1s")
 }
 
+// The header changes while the repacker waits for control or for the index, after its check of the cached map.
+func TestRepackerSendsNoRelocationAfterAChangeOfTheHeader(t *testing.T) {
+	for name, change := range map[string]func(*clusterpb.Header){
+		"deletions are suspended": func(header *clusterpb.Header) { header.DeletionsSuspendedReason = "test" },
+		"an erasure is requested": func(header *clusterpb.Header) { header.ErasureRequestedMs = time.Now().UnixMilli() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, f *fixture) {
+				reached, resume := f.pauseAt(repack.PointBeforeRelocate)
+				f.putPhotos(10, 10_000)
+				repacker := <-reached
+				outputID := f.findNewOutput().Id
+				f.Network.Isolate(f.ListNodeIDs(repacker)...)
+				resume()
+				time.Sleep(time.Second)
+				requireError(t, f.Node((repacker+1)%len(f.ListNodes())).Control.ModifyHeader(t.Context(), change), nil)
+				f.Network.Heal()
+				for range 100 {
+					time.Sleep(100 * time.Millisecond)
+					if f.getFirstLocator("photo0").ExtentId == outputID {
+						t.Fatal("the index refers to the output that preceded the change")
+					}
+				}
+			}, "repack_age=1s")
+		})
+	}
+}
+
 func TestRepackingPausesWithoutSiteAndWhileDeletionsAreSuspended(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		var outputCount atomic.Int32

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
@@ -21,8 +23,8 @@ import (
 // driveTimeout allows for the wait behind all other classes.
 const driveTimeout = 30 * time.Second
 
-// maxRowAge bounds the calls to control during the relocations of one extent.
-const maxRowAge = 2 * time.Second
+// maxStateAge bounds the calls to control during the relocations of one extent.
+const maxStateAge = 2 * time.Second
 
 // Packer opens extents, and holds their epoch leases. It is safe for concurrent use.
 type Packer struct {
@@ -60,8 +62,8 @@ type Extent struct {
 	shards   []drive.Shard
 	headers  []format.UnitHeader // Of the stripes that every slot has synced.
 
-	missingSlots erasure.SlotSet // Of the row that PrepareCommit read at rowReadTime.
-	rowReadTime  time.Time
+	missingSlots erasure.SlotSet // Of the row that refreshState began to read at refreshTime.
+	refreshTime  time.Time
 }
 
 // Open allocates an extent in a group of width request.RepackWidth.
@@ -143,17 +145,36 @@ func (e *Extent) checkRow(row *clusterpb.Extent) error {
 	return nil
 }
 
-// PrepareCommit evaluates the durability rule against the current map and the damage that control has recorded, and
-// returns the epoch of the commit. It fails without an answer of control.
-func (e *Extent) PrepareCommit(ctx context.Context) (epoch uint64, err error) {
-	if time.Since(e.rowReadTime) >= maxRowAge {
-		ctx, cancel := context.WithTimeout(ctx, driveTimeout)
-		defer cancel()
-		row, err := e.Table.GetExtent(ctx, e.row.Id)
-		if err != nil {
-			return 0, fmt.Errorf("read the row of extent %#x: %w", e.row.Id, err)
+// refreshState returns once the cached map and missingSlots have every change that is maxStateAge old. It repeats a slow
+// read, because control can change while it waits.
+func (e *Extent) refreshState(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, driveTimeout)
+	defer cancel()
+	for time.Since(e.refreshTime) >= maxStateAge {
+		startTime := time.Now()
+		var row *clusterpb.Extent
+		var reads errgroup.Group
+		reads.Go(func() (err error) {
+			row, err = e.Table.GetExtent(ctx, e.row.Id)
+			return err
+		})
+		reads.Go(func() error {
+			_, err := e.Source.RefreshMap(ctx)
+			return err
+		})
+		if err := cmp.Or(reads.Wait(), ctx.Err()); err != nil {
+			return fmt.Errorf("read the map and the row of extent %#x: %w", e.row.Id, err)
 		}
-		e.missingSlots, e.rowReadTime = row.MissingSlots(), time.Now()
+		e.missingSlots, e.refreshTime = row.MissingSlots(), startTime
+	}
+	return nil
+}
+
+// PrepareCommit evaluates the durability rule against the current map and the damage that control has recorded, and
+// returns the epoch of the commit. It fails without a recent answer of control, so the cached map is current afterwards.
+func (e *Extent) PrepareCommit(ctx context.Context) (epoch uint64, err error) {
+	if err := e.refreshState(ctx); err != nil {
+		return 0, err
 	}
 	clusterMap := e.Source.Map()
 	var intact erasure.SlotSet

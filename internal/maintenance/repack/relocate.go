@@ -81,24 +81,53 @@ func (r *Rewriter) relocateRecords(ctx context.Context, output *packer.Extent, r
 	slices.SortStableFunc(records, compareKeys)
 	for _, batch := range divideIntoBatches(records) {
 		r.hook.Reach(PointBeforeRelocate)
-		if r.Source.Map().AreDeletionsSuspended() {
-			return cluster.ErrDeletionsSuspended
-		}
-		// A relocation writes its key to the log, also that of an object that was deleted meanwhile.
-		if r.isOutdated(plan, r.Source.Map()) {
-			return ErrOutdatedPlan
-		}
 		epoch, err := output.PrepareCommit(ctx)
 		if err != nil {
 			return err
 		}
-		if err := r.relocateBatch(ctx, batch, epoch); err != nil {
+		if err := r.runWhileAllowed(ctx, plan, func(ctx context.Context) error { return r.relocateBatch(ctx, batch, epoch) }); err != nil {
 			return err
 		}
 		r.hook.Reach(PointAfterRelocate)
 		timing.Sleep(ctx, relocationPause)
 	}
 	return nil
+}
+
+// checkRelocation returns why the cached map forbids the relocations of plan.
+func (r *Rewriter) checkRelocation(plan *Plan) error {
+	switch clusterMap := r.Source.Map(); {
+	case clusterMap.AreDeletionsSuspended():
+		return cluster.ErrDeletionsSuspended
+	case r.isOutdated(plan, clusterMap): // A relocation writes its key to the log, also that of an object that was deleted meanwhile.
+		return ErrOutdatedPlan
+	}
+	return nil
+}
+
+// runWhileAllowed calls relocate, and cancels its retries once a map fails checkRelocation.
+func (r *Rewriter) runWhileAllowed(ctx context.Context, plan *Plan, relocate func(context.Context) error) error {
+	mapChanged := r.Source.MapChanged()
+	if err := r.checkRelocation(plan); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- relocate(ctx) }()
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-mapChanged:
+			mapChanged = r.Source.MapChanged()
+			if err := r.checkRelocation(plan); err != nil {
+				cancel()
+				<-result
+				return err
+			}
+		}
+	}
 }
 
 // relocateBatch sends one mutation per key.
