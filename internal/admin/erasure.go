@@ -10,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/health"
+	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -87,16 +88,32 @@ func reversesRemoval(previous *cluster.Map, nodes map[uint32]*clusterpb.Node, dr
 	return false
 }
 
-// ReadCommitIndexes implements purge.Surveyor. The reports are not simultaneous, so it asks again for the keys of a range
-// that has split or changed its leader.
+// ReadCommitIndexes implements purge.Surveyor.
 func (s *Service) ReadCommitIndexes(ctx context.Context) (commitIndexes map[uint64]uint64, recoveryLag time.Duration, coversAllKeys bool) {
-	nodes := s.Control.Map().ListNodesInService((*clusterpb.Roles).GetIndex)
+	return surveyIndexLeaders(ctx, s.Control.Map(), s.fetchReportDirectly)
+}
+
+// NewLogSurveyor returns a surveyor that needs no Service, and reaches the leaders like the reads of the index.
+func NewLogSurveyor(source cluster.Source, transport *rpc.Transport) maintenance.LogSurveyor {
+	return func(ctx context.Context) (time.Duration, bool) {
+		_, lag, coversAllKeys := surveyIndexLeaders(ctx, source.Map(), func(ctx context.Context, request *adminpb.RelayedReportRequest) (*adminpb.StoreStatus, error) {
+			return fetchReportWithRelay(ctx, source.Map(), transport, request)
+		})
+		return lag, coversAllKeys
+	}
+}
+
+// surveyIndexLeaders asks again for the keys of a range that has split or changed its leader, because the reports are not simultaneous.
+func surveyIndexLeaders(
+	ctx context.Context, clusterMap *cluster.Map, fetchReport func(context.Context, *adminpb.RelayedReportRequest) (*adminpb.StoreStatus, error),
+) (commitIndexes map[uint64]uint64, recoveryLag time.Duration, coversAllKeys bool) {
+	nodes := clusterMap.ListNodesInService((*clusterpb.Roles).GetIndex)
 	unreportedSpans := []*replicationpb.GroupSpan{{}}
 	var reports []*replicationpb.StoreReport
 	for round := 0; round < commitIndexRoundCount && len(unreportedSpans) > 0; round++ {
 		request := &replicationpb.ReportRequest{Spans: unreportedSpans}
 		for _, result := range callNodes(ctx, nodes, func(ctx context.Context, nodeID uint32) (*adminpb.StoreStatus, error) {
-			return reportIndexStoreMethod.Call(ctx, s.Transport, nodeID, rpc.LaneMetadata, request)
+			return fetchReport(ctx, &adminpb.RelayedReportRequest{TargetNodeId: nodeID, Request: request})
 		}) {
 			if result.err == nil {
 				reports = append(reports, result.response.Report)

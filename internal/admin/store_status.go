@@ -22,22 +22,30 @@ var (
 	relayReportMethod        = rpc.NewMethod[adminpb.RelayedReportRequest, adminpb.StoreStatus](813, "admin.RelayReport", rpc.AnyNode)
 )
 
-// fetchReport gets a store's report like a gateway's request: directly, or through the third site.
 func (s *Service) fetchReport(ctx context.Context, request *adminpb.RelayedReportRequest) (*adminpb.StoreStatus, error) {
-	return cluster.CallWithRelay(ctx, s.Control.Map(), s.Transport, request.TargetNodeId, func(ctx context.Context, nodeID uint32) (*adminpb.StoreStatus, error) {
-		if nodeID == request.TargetNodeId {
-			return s.fetchReportDirectly(ctx, request)
-		}
-		return relayReportMethod.Call(ctx, s.Transport, nodeID, rpc.LaneMetadata, request)
-	})
+	return fetchReportWithRelay(ctx, s.Control.Map(), s.Transport, request)
 }
 
 func (s *Service) fetchReportDirectly(ctx context.Context, request *adminpb.RelayedReportRequest) (*adminpb.StoreStatus, error) {
+	return callReportMethod(ctx, s.Transport, request)
+}
+
+// fetchReportWithRelay gets a store's report like a gateway's request: directly, or through the third site.
+func fetchReportWithRelay(ctx context.Context, clusterMap *cluster.Map, transport *rpc.Transport, request *adminpb.RelayedReportRequest) (*adminpb.StoreStatus, error) {
+	return cluster.CallWithRelay(ctx, clusterMap, transport, request.TargetNodeId, func(ctx context.Context, nodeID uint32) (*adminpb.StoreStatus, error) {
+		if nodeID == request.TargetNodeId {
+			return callReportMethod(ctx, transport, request)
+		}
+		return relayReportMethod.Call(ctx, transport, nodeID, rpc.LaneMetadata, request)
+	})
+}
+
+func callReportMethod(ctx context.Context, transport *rpc.Transport, request *adminpb.RelayedReportRequest) (*adminpb.StoreStatus, error) {
 	method := reportIndexStoreMethod
 	if request.IsControlStore {
 		method = reportControlStoreMethod
 	}
-	return method.Call(ctx, s.Transport, request.TargetNodeId, rpc.LaneMetadata, cmp.Or(request.Request, &replicationpb.ReportRequest{}))
+	return method.Call(ctx, transport, request.TargetNodeId, rpc.LaneMetadata, cmp.Or(request.Request, &replicationpb.ReportRequest{}))
 }
 
 func (s *Service) reportIndexStore(_ context.Context, request *replicationpb.ReportRequest) (*adminpb.StoreStatus, error) {

@@ -33,6 +33,8 @@ type DeletionState struct {
 	// UnarchivedSinceMs, unless it is zero, is the cluster time from which late recovery points may lack changes. It is
 	// the knowledge of the leader alone.
 	UnarchivedSinceMs int64
+	// IsOutOfSpace reports that the log may wait for the space of the quarantined extents. It needs release.SurveyedLogs.
+	IsOutOfSpace bool
 	// ClusterKeyIDs are those of the key ring.
 	ClusterKeyIDs []uint64
 }

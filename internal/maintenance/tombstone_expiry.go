@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
@@ -25,14 +26,17 @@ type ExpiredTombstones map[tombstoneKey]bool
 
 // Sweep deletes those of the listed tombstones after whose listing the recovery points were current in two consecutive
 // sweeps, and returns the set for the next one. One does not suffice, because control does not know the lag of a node that has just restarted.
-func (previous ExpiredTombstones) Sweep(ctx context.Context, table cluster.ExtentTable, drives *drive.Client, listed []Tombstone) (ExpiredTombstones, error) {
+func (previous ExpiredTombstones) Sweep(
+	ctx context.Context, table cluster.ExtentTable, log *LogProgress, drives *drive.Client, listed []Tombstone,
+) (ExpiredTombstones, error) {
 	if len(listed) == 0 {
 		return nil, nil
 	}
 	state, err := CallWithTimeout(ctx, func(ctx context.Context) (cluster.DeletionState, error) {
 		return table.ReadDeletionState(ctx, cluster.ExtentGroupID(listed[0].ExtentID), []uint64{listed[0].ExtentID})
 	})
-	if err != nil || state.UnarchivedSinceMs != 0 {
+	isCurrent := func(maxLag time.Duration) bool { return maxLag <= cluster.MaxRecoveryPointAge }
+	if err != nil || state.UnarchivedSinceMs != 0 || !log.CheckLag(ctx, isCurrent) {
 		return nil, err
 	}
 	expired := ExpiredTombstones{}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tristore/tristore/internal/admin"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	controlserver "github.com/tristore/tristore/internal/control/server"
@@ -174,9 +175,10 @@ func (n *Node) startStorage() {
 	n.packer = packer.New(dependencies, n.writerID)
 	runner := n.startRunner()
 	rewriter := repack.NewRewriter(runner, repackReader, n.packer, repack.ComputeLimits(int64(n.self.MemoryLimit)), n.environment.Hook)
+	logProgress := maintenance.NewLogProgress(admin.NewLogSurveyor(n.Control, n.Transport))
 	gc.Start(runner, gc.Config{
 		Drives: n.Drives, Reader: reader, Rewriter: rewriter, LeaseRewrite: n.Control.LeaseRewrite, Hook: n.environment.Hook,
-		QuarantineFile: n.driveService.NewQuarantineFile("stray"), ErasureReports: &n.erasureReports,
+		QuarantineFile: n.driveService.NewQuarantineFile("stray"), ErasureReports: &n.erasureReports, LogProgress: logProgress,
 	})
 	scrubber := scrub.Start(scrub.Config{
 		NodeID: n.self.ID(), Source: n.Control, Table: n.Control, Drives: n.Drives, Reader: reader,
@@ -185,7 +187,7 @@ func (n *Node) startStorage() {
 	n.addCloser(scrubber.Close)
 	n.repairService = repair.Start(repair.Config{
 		Transport: n.Transport, Source: n.Control, Table: n.Control, Reader: reader, Sealer: seal.New(dependencies),
-		QuarantineFile: n.driveService.NewQuarantineFile("moved"), ErasureReports: &n.erasureReports,
+		QuarantineFile: n.driveService.NewQuarantineFile("moved"), ErasureReports: &n.erasureReports, LogProgress: logProgress,
 		Clock: n.Control, Logger: n.logger, Registerer: n.registry, Hook: n.environment.Hook,
 	})
 	n.addCloser(n.repairService.Close)

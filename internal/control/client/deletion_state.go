@@ -27,6 +27,7 @@ func (c *Client) ReadDeletionState(ctx context.Context, groupID uint32, extentID
 	state := cluster.NewDeletionState(response.Group, response.Extents, response.QuarantinePeriodMs, response.ClockHistory)
 	state.RecoveryPointAge = cluster.Duration(response.RecoveryPointAgeMs)
 	state.UnarchivedSinceMs = response.UnarchivedSinceMs
+	state.IsOutOfSpace = response.IsOutOfSpace
 	state.ClusterKeyIDs = response.ClusterKeyIds
 	return state, nil
 }

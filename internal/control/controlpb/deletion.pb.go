@@ -103,6 +103,7 @@ type DeletionState struct {
 	LastBucketId             uint64                  `protobuf:"varint,6,opt,name=last_bucket_id,json=lastBucketId,proto3" json:"last_bucket_id,omitempty"`
 	// Unless it is zero, the recovery points are late, and may lack the changes from this cluster time on.
 	UnarchivedSinceMs int64    `protobuf:"varint,7,opt,name=unarchived_since_ms,json=unarchivedSinceMs,proto3" json:"unarchived_since_ms,omitempty"`
+	IsOutOfSpace      bool     `protobuf:"varint,10,opt,name=is_out_of_space,json=isOutOfSpace,proto3" json:"is_out_of_space,omitempty"`          // The log may wait for the space of the quarantined extents. It needs release.SurveyedLogs.
 	ClusterKeyIds     []uint64 `protobuf:"fixed64,60,rep,packed,name=cluster_key_ids,json=clusterKeyIds,proto3" json:"cluster_key_ids,omitempty"` // Those of the key ring, which needs release.Encryption.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -201,6 +202,13 @@ func (x *DeletionState) GetUnarchivedSinceMs() int64 {
 	return 0
 }
 
+func (x *DeletionState) GetIsOutOfSpace() bool {
+	if x != nil {
+		return x.IsOutOfSpace
+	}
+	return false
+}
+
 func (x *DeletionState) GetClusterKeyIds() []uint64 {
 	if x != nil {
 		return x.ClusterKeyIds
@@ -219,7 +227,7 @@ const file_internal_control_controlpb_deletion_proto_rawDesc = "" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
 	"extent_ids\x18\x03 \x03(\x06R\textentIds\x12.\n" +
-	"\x13reads_only_sequence\x18\x04 \x01(\bR\x11readsOnlySequence\"\x8a\x04\n" +
+	"\x13reads_only_sequence\x18\x04 \x01(\bR\x11readsOnlySequence\"\xb1\x04\n" +
 	"\rDeletionState\x12-\n" +
 	"\x05group\x18\x01 \x01(\v2\x17.tristore.cluster.GroupR\x05group\x122\n" +
 	"\aextents\x18\x02 \x03(\v2\x18.tristore.cluster.ExtentR\aextents\x120\n" +
@@ -229,7 +237,9 @@ const file_internal_control_controlpb_deletion_proto_rawDesc = "" +
 	"\x1adeletions_suspended_reason\x18\x04 \x01(\tR\x18deletionsSuspendedReason\x120\n" +
 	"\x14last_extent_sequence\x18\x05 \x01(\x04R\x12lastExtentSequence\x12$\n" +
 	"\x0elast_bucket_id\x18\x06 \x01(\x04R\flastBucketId\x12.\n" +
-	"\x13unarchived_since_ms\x18\a \x01(\x03R\x11unarchivedSinceMs\x12&\n" +
+	"\x13unarchived_since_ms\x18\a \x01(\x03R\x11unarchivedSinceMs\x12%\n" +
+	"\x0fis_out_of_space\x18\n" +
+	" \x01(\bR\fisOutOfSpace\x12&\n" +
 	"\x0fcluster_key_ids\x18< \x03(\x06R\rclusterKeyIdsB9Z7github.com/tristore/tristore/internal/control/controlpbb\x06proto3"
 
 var (

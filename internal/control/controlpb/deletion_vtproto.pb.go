@@ -58,6 +58,7 @@ func (m *DeletionState) CloneVT() *DeletionState {
 	r.LastExtentSequence = m.LastExtentSequence
 	r.LastBucketId = m.LastBucketId
 	r.UnarchivedSinceMs = m.UnarchivedSinceMs
+	r.IsOutOfSpace = m.IsOutOfSpace
 	if rhs := m.Extents; rhs != nil {
 		tmpContainer := make([]*clusterpb.Extent, len(rhs))
 		for k, v := range rhs {
@@ -157,6 +158,9 @@ func (this *DeletionState) EqualVT(that *DeletionState) bool {
 		return false
 	}
 	if this.RecoveryPointAgeMs != that.RecoveryPointAgeMs {
+		return false
+	}
+	if this.IsOutOfSpace != that.IsOutOfSpace {
 		return false
 	}
 	if len(this.ClusterKeyIds) != len(that.ClusterKeyIds) {
@@ -297,6 +301,16 @@ func (m *DeletionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.IsOutOfSpace {
+		i--
+		if m.IsOutOfSpace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.RecoveryPointAgeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryPointAgeMs))
 		i--
@@ -410,6 +424,9 @@ func (m *DeletionState) SizeVT() (n int) {
 	}
 	if m.RecoveryPointAgeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryPointAgeMs))
+	}
+	if m.IsOutOfSpace {
+		n += 2
 	}
 	if len(m.ClusterKeyIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ClusterKeyIds)*8)) + len(m.ClusterKeyIds)*8
@@ -800,6 +817,26 @@ func (m *DeletionState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOutOfSpace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOutOfSpace = bool(v != 0)
 		case 60:
 			if wireType == 1 {
 				var v uint64

@@ -11,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/control/schedule"
 	"github.com/tristore/tristore/internal/control/state"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
@@ -53,11 +54,13 @@ func (l *leader) serveDeletionState(ctx context.Context, request *controlpb.Dele
 // addRecoveryLag makes a quarantine last until late recovery points have passed its start, because a recovery would undo
 // the deletions and relocations that its proof rests on. Where it cannot wait, the deletion leaves tombstones.
 func (l *leader) addRecoveryLag(response *controlpb.DeletionState) {
+	isOutOfSpace := l.isOutOfSpace()
+	response.IsOutOfSpace = isOutOfSpace && l.getMap().Supports(release.SurveyedLogs)
 	if lag := l.liveness.findRecoveryLag(); lag > cluster.MaxRecoveryPointAge {
 		ageMs := (lag + cluster.MaxRecoveryPointAge).Milliseconds() // The addend covers the age of the heartbeat.
 		response.UnarchivedSinceMs = max(1, l.timeSource.Now().UnixMilli()-ageMs)
 		response.RecoveryPointAgeMs = ageMs // A reclamation always waits, because it frees no space for the log.
-		if !l.isOutOfSpace() {
+		if !isOutOfSpace {
 			response.QuarantinePeriodMs = max(response.QuarantinePeriodMs, ageMs)
 		}
 	}
@@ -80,6 +83,9 @@ func hasWritableGroup(m *cluster.Map) bool {
 // than compaction leaves. The log may then wait for the space that the quarantined extents hold.
 func (l *leader) isOutOfSpace() bool {
 	m := l.getMap()
+	if hasWritableGroup(m) {
+		return false
+	}
 	driveIDs := map[uint64]bool{}
 	for _, group := range m.Groups {
 		if !cluster.IsWideGroup(group) && erasure.CanGroupAcknowledge(len(group.DriveIds), m.FindOnlineSlots(group)) {
@@ -88,5 +94,5 @@ func (l *leader) isOutOfSpace() bool {
 			}
 		}
 	}
-	return !hasWritableGroup(m) && l.liveness.hasExhaustedDrive(driveIDs)
+	return l.liveness.hasExhaustedDrive(driveIDs)
 }

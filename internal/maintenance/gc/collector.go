@@ -59,6 +59,7 @@ type Config struct {
 	// QuarantineFile keeps the quarantines of stray files.
 	QuarantineFile *drive.QuarantineFile
 	ErasureReports *maintenance.ErasureReports
+	LogProgress    *maintenance.LogProgress
 }
 
 // collector collects the extents of the groups that its node maintains.

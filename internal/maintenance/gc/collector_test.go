@@ -37,8 +37,11 @@ type fixture struct {
 	row      *clusterpb.Extent // As it was sealed.
 	locators []*clusterpb.Locator
 	// actions run once, when the collector reaches their points. It must reach them all.
-	actions map[fault.Point]func()
+	actions   map[fault.Point]func()
+	surveyLog maintenance.LogSurveyor
 }
+
+func surveyCurrentLog(context.Context) (time.Duration, bool) { return 0, true }
 
 func makeRecordKey(recordIndex int) index.Key {
 	return index.Key{BucketID: 1, Name: fmt.Sprint("photo", recordIndex)}
@@ -46,7 +49,7 @@ func makeRecordKey(recordIndex int) index.Key {
 
 func runWithExtent(t *testing.T, test func(f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{t: t, drives: drivetest.NewCluster(t, 1, 12, 1), actions: map[fault.Point]func(){}}
+		f := &fixture{t: t, drives: drivetest.NewCluster(t, 1, 12, 1), actions: map[fault.Point]func(){}, surveyLog: surveyCurrentLog}
 		dependencies := extent.Dependencies{Source: f.drives.Source, Table: extenttest.NewTable(f.drives.Source), Drives: f.drives.Client}
 		indexClient, _ := indextest.New(t, indextest.Options{}).NewClient(nil)
 		runner := maintenance.NewRunner(maintenance.Dependencies{
@@ -54,6 +57,7 @@ func runWithExtent(t *testing.T, test func(f *fixture)) {
 		})
 		t.Cleanup(runner.Close)
 		config := Config{Drives: f.drives.Client, Reader: reader.New(reader.Config{Dependencies: dependencies}), Rewriter: &repack.Rewriter{}, Hook: f.runAction}
+		config.LogProgress = maintenance.NewLogProgress(func(ctx context.Context) (time.Duration, bool) { return f.surveyLog(ctx) })
 		t.Cleanup(config.Reader.Close)
 		f.collector = &collector{Runner: runner, config: config, metrics: newMetrics(runner)}
 		f.writeExtent(writer.New(writer.Config{Dependencies: dependencies}))

@@ -53,7 +53,11 @@ func (c *collector) readPlan(ctx context.Context, extentID uint64) (*clusterpb.E
 	}
 	row := state.Extents[extentID]
 	period := extendQuarantinePeriod(state.QuarantinePeriod)
-	return row, planAction(row, c.Source.Map().Header.CollectableEpoch, now, period, state.ClockHistory), nil
+	next := planAction(row, c.Source.Map().Header.CollectableEpoch, now, period, state.ClockHistory)
+	if next == actionEndQuarantine && !state.IsOutOfSpace && c.mayLogPrecedeQuarantine(ctx, row, state) {
+		next = actionNone
+	}
+	return row, next, nil
 }
 
 // extendQuarantinePeriod covers the time in which the newest recovery point may have the extent as sealed, or lack the
@@ -118,7 +122,8 @@ func (c *collector) deleteExtent(ctx context.Context, quarantined *clusterpb.Ext
 		return err
 	}
 	c.config.Hook.Reach(PointBeforeDelete)
-	if err := c.createTombstones(ctx, quarantined); err != nil {
+	hasTombstones, err := c.createTombstones(ctx, quarantined)
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
@@ -137,7 +142,7 @@ func (c *collector) deleteExtent(ctx context.Context, quarantined *clusterpb.Ext
 	}
 	clusterMap := c.Source.Map()
 	deleteShard := func(shard drive.Shard) error { return c.config.Drives.DeleteFinally(ctx, shard) }
-	if needsTombstones(clusterMap, quarantined, state) {
+	if hasTombstones || needsTombstones(clusterMap, quarantined, state) {
 		deleteShard = func(shard drive.Shard) error {
 			return c.config.Drives.ReplaceWithTombstone(ctx, shard, quarantined.OutputIds...)
 		}

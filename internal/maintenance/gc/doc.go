@@ -20,6 +20,8 @@
 //  8. A tombstone is written only after the proof of 4. It precedes the deletion of the row, where the drive has space for it.
 //  9. An erased name keeps the proof of 2 only in the incarnation that made it. After a recovery, and
 //     without its name table, an extent needs the scan of the whole index, as if it could not be decoded.
+//  10. A quarantine ends only once the leaders of all ranges have shown that the change log has passed its start.
+//     If the cluster is out of space, it ends with tombstones instead.
 //
 // # Protocol
 //

@@ -126,7 +126,7 @@ func (s *sweeper) sweepGroup(ctx context.Context, groupID uint32) error {
 	}
 	s.reportErasure(groupID, rows, files)
 	var tombstoneErr error
-	s.expiredTombstones[groupID], tombstoneErr = s.expiredTombstones[groupID].Sweep(ctx, s.Table, s.config.Drives, tombstones)
+	s.expiredTombstones[groupID], tombstoneErr = s.expiredTombstones[groupID].Sweep(ctx, s.Table, s.config.LogProgress, s.config.Drives, tombstones)
 	return errors.Join(err, tombstoneErr, s.measureDueExtents(ctx, rows))
 }
 

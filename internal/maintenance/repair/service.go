@@ -65,6 +65,7 @@ type Config struct {
 	// QuarantineFile keeps the quarantines of the files whose slots have moved.
 	QuarantineFile *drive.QuarantineFile
 	ErasureReports *maintenance.ErasureReports
+	LogProgress    *maintenance.LogProgress
 }
 
 // Service performs the repair work of one storage node.

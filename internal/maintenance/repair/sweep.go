@@ -76,7 +76,7 @@ func (s *sweeper) sweepDrives(ctx context.Context) {
 		}
 	}
 	var err error
-	s.expiredTombstones, err = s.expiredTombstones.Sweep(ctx, s.config.Table, s.drives, s.formerTombstones)
+	s.expiredTombstones, err = s.expiredTombstones.Sweep(ctx, s.config.Table, s.config.LogProgress, s.drives, s.formerTombstones)
 	if !errors.Is(err, drive.ErrUnavailable) && !errors.Is(err, cluster.ErrDeletionsSuspended) {
 		s.logFailure(ctx, "expired tombstones could not be deleted", err)
 	}
