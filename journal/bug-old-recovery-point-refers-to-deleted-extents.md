@@ -21,7 +21,7 @@ Every deletion in a full cluster was therefore unprotected. The log now continue
 Other checkpoints still wait, because they could take the space that compaction needs.
 That second attempt had no exception, and [a full cluster could never free space](bug-change-log-exhausted-the-reserve.md). The exception now applies only to an exhausted reserve, and from 0.5.0 such a deletion [leaves tombstones](extent-tombstones.md).
 
-Control does not know the lag of a node that it does not hear. For that case, and for an accepted loss, `recover` lists the shard files, audits the index against them, prints every key whose data is gone, and exits with 2. The extent table alone
+Control does not know the lag of a node that it does not hear, which [a later fix](bug-unheard-log-left-dangling-keys.md) covers. For that case, and for an accepted loss, `recover` lists the shard files, audits the index against them, prints every key whose data is gone, and exits with 2. The extent table alone
 does not suffice, because its recovered rows can precede the deletion too. Nor do the drives of the group: after an accepted loss from copies that
 predate a drain, the only files are on other drives. Such objects are unreadable until the sweep of those drives has copied the files back, and are not listed.
 

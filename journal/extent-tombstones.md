@@ -48,10 +48,8 @@ The group's maintainer lists only the current drives, and the sweep of moved slo
 The sweep of moved slots now expires them, by the same rule of two sweeps. Deleting them at once would be wrong: a recovery from the late log can restore a map in which that drive is still a member.
 Without the change, `TestTombstonesEndWithTheLagOfTheLog` finds them on 6 of 18 drives. With tombstones forced for every deletion of the first 30 s, `TestOperatorBesideDamage` failed with the original message without the change, and passed with it, in one run each.
 
-## What remains
+## What release 0.5.0 lacked
 
 - The [crash of a collector](bug-collector-crash-left-dangling-keys.md) left no tombstones until release 0.6.0.
-- The keys of a late log on a node that control does not hear are listed as dangling.
-- An output whose row and files are all gone, from drives that still answer, leaves no trace. Its objects are lost, and `recover` lists them as deleted instead of dangling.
-  A fix would record each input's outputs in its row and in the name of its tombstone, which has to fit the directory entry of a shard file. It was not built.
-  `TestRecoveryListsTheObjectsOfAVanishedOutputAsDangling` is marked as an expected failure.
+- Until then, a [late log that control did not hear](bug-unheard-log-left-dangling-keys.md) left none either.
+- Nor did a tombstone show the outputs of its extent, so the objects of a [vanished output](bug-vanished-output-is-listed-as-deleted.md) were listed as deleted.
