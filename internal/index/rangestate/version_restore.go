@@ -30,7 +30,9 @@ func (c *change) restoreVersion() (indexpb.Status, error) {
 	if !c.isBucketVersioned() {
 		return indexpb.Status_STALE_CONFIGURATION, nil
 	}
-	version.Lock = c.buildRestoredLock(version.Lock)
+	if !version.IsDeleteMarker {
+		version.Lock = c.buildRestoredLock(version.Lock)
+	}
 	if existing, _, err := loadVersion(c.batch, key, version.Selector()); existing != nil || err != nil {
 		return indexpb.Status_CONDITION_FAILED, err
 	}
