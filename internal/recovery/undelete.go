@@ -48,7 +48,7 @@ type UndeleteRequest struct {
 // UndeletedObject is the outcome for one object or version.
 type UndeletedObject struct {
 	Key string `json:"key"`
-	// VersionID is that of a permanently deleted version. It is empty for an object that returns as a new one.
+	// VersionID is the one under which a permanently deleted version returns. It is empty for an object that returns as a new one.
 	VersionID      string    `json:"version_id,omitempty"`
 	IsDeleteMarker bool      `json:"delete_marker,omitempty"`
 	Size           uint64    `json:"size"`

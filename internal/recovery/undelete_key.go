@@ -77,6 +77,10 @@ func (r *keyRestoration) restoreVersion(ctx context.Context, row deletedRow) err
 	}
 	response, err := r.callGateway(ctx, row, true, r.request.IsDryRun)
 	isPresent := err == nil && !response.IsSkipped
+	outcome := row.describeVersion()
+	if isPresent && (response.HasVersionId || r.hasNullVersion) { // The ID null names another version of the key.
+		outcome.VersionID = (&indexpb.Object{HasVersionId: true, VersionId: row.object.VersionId}).FormatVersionID()
+	}
 	r.hasNullVersion = r.hasNullVersion || isPresent && !row.object.HasVersionId
 	// Another null version, which counts as this one without Overwrites, can be older.
 	r.hasNewerVersion = r.hasNewerVersion || isPresent && (row.object.HasVersionId || !response.VersionExists)
@@ -89,9 +93,9 @@ func (r *keyRestoration) restoreVersion(ctx context.Context, row deletedRow) err
 	switch {
 	case response.GetVersionExists() || isSkippedSilently:
 	case response.GetIsSkipped() && r.request.Overwrites && !row.isRecent:
-		r.reportOutcome(row.describeVersion(), false, errPositionTaken)
+		r.reportOutcome(outcome, false, errPositionTaken)
 	default:
-		r.reportOutcome(row.describeVersion(), response.GetIsSkipped(), err)
+		r.reportOutcome(outcome, response.GetIsSkipped(), err)
 	}
 	return err
 }

@@ -49,5 +49,5 @@ func (s *Service) restoreVersion(ctx context.Context, request *recoverypb.Undele
 		}
 		s.config.Logger.Info("an operator undeleted an object", "bucket_id", address.BucketID, "key", address.Key, "version_id", row.FormatVersionID())
 	}
-	return &recoverypb.UndeleteResponse{IsSkipped: position.IsBlocked, VersionExists: position.Exists, IsCurrent: position.IsCurrent}, nil
+	return &recoverypb.UndeleteResponse{IsSkipped: position.IsBlocked, VersionExists: position.Exists, IsCurrent: position.IsCurrent, HasVersionId: row.HasVersionId}, nil
 }

@@ -452,6 +452,7 @@ func (m *UndeleteResponse) CloneVT() *UndeleteResponse {
 	r.IsSkipped = m.IsSkipped
 	r.VersionExists = m.VersionExists
 	r.IsCurrent = m.IsCurrent
+	r.HasVersionId = m.HasVersionId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1122,6 +1123,9 @@ func (this *UndeleteResponse) EqualVT(that *UndeleteResponse) bool {
 		return false
 	}
 	if this.IsCurrent != that.IsCurrent {
+		return false
+	}
+	if this.HasVersionId != that.HasVersionId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2425,6 +2429,16 @@ func (m *UndeleteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasVersionId {
+		i--
+		if m.HasVersionId {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsCurrent {
 		i--
 		if m.IsCurrent {
@@ -2947,6 +2961,9 @@ func (m *UndeleteResponse) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsCurrent {
+		n += 2
+	}
+	if m.HasVersionId {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6168,6 +6185,26 @@ func (m *UndeleteResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCurrent = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasVersionId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasVersionId = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,6 +3,7 @@ package undelete
 import (
 	"context"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -230,6 +231,46 @@ func TestUndeleteGivesTheDefaultRetentionToAVersionWhoseOwnHasEnded(t *testing.T
 		requireUndeleted(f, recovery.UndeleteRequest{Since: since}, "locked")
 		if actual := f.SendRequest(0, http.MethodDelete, url, ""); actual.Status != http.StatusForbidden {
 			f.T.Errorf("the deletion of the restored version returned %+v, expected status 403", actual)
+		}
+	})
+}
+
+func TestUndeleteGivesNoRetentionToADeleteMarker(t *testing.T) {
+	runAfterUndeleteTime(t, func(f *fixture.Fixture, _ time.Time) {
+		f.RequireSuccess(http.MethodPut, "?versioning", fixture.EnableVersioning)
+		urls := f.PutVersions("hidden", "a -")
+		time.Sleep(2 * time.Second)
+		since := time.Now()
+		time.Sleep(time.Second)
+		f.DeleteURLs(urls...)
+		f.RequireSuccess(http.MethodPut, "?object-lock", defaultRetention)
+		requireUndeleted(f, recovery.UndeleteRequest{Since: since}, "hidden hidden")
+		f.DeleteURLs(urls[1])
+		f.RequireContents("hidden", "a")
+	})
+}
+
+func TestUndeleteReportsTheIDThatADisplacedNullVersionGets(t *testing.T) {
+	runAfterUndeleteTime(t, func(f *fixture.Fixture, since time.Time) {
+		f.RequireSuccess(http.MethodPut, "?versioning", fixture.EnableVersioning)
+		f.RequireSuccess(http.MethodPut, "?versioning", strings.Replace(fixture.EnableVersioning, "Enabled", "Suspended", 1))
+		f.RequireSuccess(http.MethodPut, "displaced", "first")
+		f.RequireSuccess(http.MethodPut, "displaced", "second")
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		var versionIDs []string
+		for _, isDryRun := range []bool{true, false} {
+			request := recovery.UndeleteRequest{
+				Bucket: testcluster.Bucket, Prefix: "displaced", Since: since, Overwrites: true, IsDryRun: isDryRun, ScratchFS: vfs.NewMem(), ScratchDirectory: "scratch",
+			}
+			_, err := client.Undelete(f.T.Context(), request, func(outcome recovery.UndeletedObject) { versionIDs = append(versionIDs, outcome.VersionID) })
+			fixture.RequireNoError(f.T, err)
+		}
+		if len(versionIDs) != 2 || versionIDs[0] != versionIDs[1] {
+			f.T.Fatalf("the version IDs are %v, expected the same one from the dry run and from the restoration", versionIDs)
+		}
+		if actual := f.RequireSuccess(http.MethodGet, "displaced?versionId="+versionIDs[1], "").Body; actual != "first" {
+			f.T.Errorf("the reported version %s has the bytes %q, expected those of the restored one", versionIDs[1], actual)
 		}
 	})
 }
