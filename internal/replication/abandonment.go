@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tristore/tristore/internal/replication/logstore"
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
 // abandonmentReason is stored like a contradiction, so an abandoned replica stays stopped after a restart.
@@ -70,6 +71,17 @@ func (w *witness) recordAbandonment() error {
 	e.state.HasLateRollback = false
 	e.needsSync = true // A queued write can hold the previous state.
 	return w.commitState()
+}
+
+// isLossAccepted reports whether counter precedes the store's last abandonment. A run that follows another abandonment
+// can be earlier or later. The incarnations order the two, once the store has only groups that continue.
+func (w *witness) isLossAccepted(counter *pb.SyncCounter) bool {
+	table := &w.host.replicaTable
+	runID := w.evidence.state.AbandonmentRunId
+	if runID == 0 || counter.RunId == runID || counter.AbandonmentRunId == runID {
+		return false
+	}
+	return counter.Incarnation <= table.maxIncarnation.Load() || len(table.ordered) == 0 || slices.ContainsFunc(table.ordered, (*replica).isAbandoned)
 }
 
 // ApplyAbandonedLog starts to apply the rest of an abandoned replica's log, as its election would have, and reports

@@ -74,9 +74,7 @@ func (a *asyncWitnesses) CompareCounters(counters []*pb.SyncCounter, nodeID uint
 func (a *asyncWitnesses) compareCounter(counter *pb.SyncCounter, nodeID uint32) {
 	h := a.host
 	w, e := &h.witness, &h.witness.evidence
-	abandonmentRunID := e.state.AbandonmentRunId
-	isAccepted := abandonmentRunID != 0 && counter.RunId != abandonmentRunID && counter.AbandonmentRunId != abandonmentRunID
-	if isAccepted || slices.Contains(e.state.ReportedRunIds, counter.RunId) {
+	if w.isLossAccepted(counter) || slices.Contains(e.state.ReportedRunIds, counter.RunId) {
 		return
 	}
 	var isLate bool

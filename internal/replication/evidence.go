@@ -104,6 +104,7 @@ func (w *witness) startRun() error {
 	}
 	e.runNumber = uint64(len(e.earlierRuns)) + 1
 	e.initialAbandonmentRunID = e.state.AbandonmentRunId
+	h.replicaTable.maxIncarnation.Store(max(h.replicaTable.maxIncarnation.Load(), e.state.Incarnation))
 	e.hasCheckedDrives = h.config.DriveWitness == nil
 	isNewStore := e.runNumber == 1 && !h.groups.hasAnyReplicaState()
 	e.isProved.Store(isNewStore)
@@ -130,10 +131,14 @@ func (w *witness) loadCounters(kind byte, counters map[uint64]*pb.SyncCounter) e
 // makeSyncCounter returns the store's durable counter. It may be called from any goroutine.
 func (w *witness) makeSyncCounter() *pb.SyncCounter {
 	h := w.host
-	return &pb.SyncCounter{
+	counter := &pb.SyncCounter{
 		StoreId: h.store.ID(), RunNumber: w.evidence.runNumber, RunId: h.identity.RunId, SyncCount: w.evidence.syncCount.Load(),
 		AbandonmentRunId: w.evidence.initialAbandonmentRunID,
 	}
+	if incarnation := h.replicaTable.maxIncarnation.Load(); incarnation != 0 && h.asyncWitnesses.IsEnabled() {
+		counter.Incarnation = incarnation
+	}
+	return counter
 }
 
 // syncWithCounter makes all earlier commits durable together with the next sync counter.
@@ -164,7 +169,7 @@ func (w *witness) compareCounter(witnessed *pb.SyncCounter, witnessName string) 
 	if !slices.Contains(e.lostRunIDs, witnessed.RunId) {
 		e.lostRunIDs = append(e.lostRunIDs, witnessed.RunId)
 	}
-	if runID := e.state.AbandonmentRunId; runID != 0 && (witnessed.RunId == runID || witnessed.AbandonmentRunId == runID) {
+	if e.state.AbandonmentRunId != 0 && !w.isLossAccepted(witnessed) {
 		e.state.IsRolledBackAfterAbandonment = true
 		e.needsSync = true
 	}

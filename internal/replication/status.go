@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // ReplicaStatus is the state of a local replica.
@@ -108,6 +109,8 @@ type replicaTable struct {
 	mutex     sync.RWMutex
 	byGroupID map[uint64]*replica
 	ordered   []*replica
+	// maxIncarnation is the highest incarnation of a replica that the store has had.
+	maxIncarnation atomic.Uint64
 }
 
 func (d *replicaTable) find(groupID uint64) *replica {
@@ -151,6 +154,7 @@ func (d *replicaTable) add(r *replica) {
 	position, _ := d.search(r.startKey)
 	d.ordered = slices.Insert(d.ordered, position, r)
 	d.byGroupID[r.groupID] = r
+	d.maxIncarnation.Store(max(d.maxIncarnation.Load(), GetIncarnation(r.descriptor.Generation)))
 }
 
 func (d *replicaTable) remove(r *replica) {

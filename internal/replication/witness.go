@@ -137,6 +137,10 @@ func (w *witness) handleEvidence(p *peer, message *pb.Evidence) {
 	if isReleased && !isRetained && knownRunID != p.runID {
 		w.rememberCounter(p, message.Counter)
 		e.needsSync = true
+	} else if known := e.peerCounters[p.storeID]; knownRunID == p.runID && message.Counter.GetIncarnation() > known.GetIncarnation() {
+		counter := known.CloneVT()
+		counter.Incarnation = message.Counter.Incarnation
+		w.rememberCounter(p, counter)
 	}
 }
 
@@ -203,6 +207,7 @@ func (w *witness) cloneState() *pb.EvidenceState {
 	state := w.evidence.state.CloneVT()
 	w.host.nodeWitnesses.FillState(state)
 	state.AsyncWitnesses = w.host.asyncWitnesses.ListWitnesses()
+	state.Incarnation = max(state.Incarnation, w.makeSyncCounter().Incarnation)
 	return state
 }
 

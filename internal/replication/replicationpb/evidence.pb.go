@@ -32,8 +32,10 @@ type SyncCounter struct {
 	SyncCount uint64 `protobuf:"varint,4,opt,name=sync_count,json=syncCount,proto3" json:"sync_count,omitempty"`
 	// EvidenceState.abandonment_run_id at the start of the run.
 	AbandonmentRunId uint64 `protobuf:"fixed64,5,opt,name=abandonment_run_id,json=abandonmentRunId,proto3" json:"abandonment_run_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The highest incarnation of a group that the store has had. It needs release.AsyncWitnesses.
+	Incarnation   uint64 `protobuf:"varint,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncCounter) Reset() {
@@ -101,6 +103,13 @@ func (x *SyncCounter) GetAbandonmentRunId() uint64 {
 	return 0
 }
 
+func (x *SyncCounter) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // EvidenceState is what a store records about its own proof.
 type EvidenceState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -133,8 +142,10 @@ type EvidenceState struct {
 	HasLateRollback bool `protobuf:"varint,122,opt,name=has_late_rollback,json=hasLateRollback,proto3" json:"has_late_rollback,omitempty"`
 	// That of the store's lock file when it was last current, in Unix nanoseconds, or 0. It needs release.AsyncWitnesses.
 	LockBirthTimeNs int64 `protobuf:"fixed64,123,opt,name=lock_birth_time_ns,json=lockBirthTimeNs,proto3" json:"lock_birth_time_ns,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// That of the store's counter. It needs release.AsyncWitnesses.
+	Incarnation   uint64 `protobuf:"varint,124,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EvidenceState) Reset() {
@@ -261,6 +272,13 @@ func (x *EvidenceState) GetHasLateRollback() bool {
 func (x *EvidenceState) GetLockBirthTimeNs() int64 {
 	if x != nil {
 		return x.LockBirthTimeNs
+	}
+	return 0
+}
+
+func (x *EvidenceState) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
 	}
 	return 0
 }
@@ -1015,7 +1033,7 @@ var File_internal_replication_replicationpb_evidence_proto protoreflect.FileDesc
 
 const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"\n" +
-	"1internal/replication/replicationpb/evidence.proto\x12\x14tristore.replication\"\xab\x01\n" +
+	"1internal/replication/replicationpb/evidence.proto\x12\x14tristore.replication\"\xcd\x01\n" +
 	"\vSyncCounter\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
@@ -1023,7 +1041,8 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"\x06run_id\x18\x03 \x01(\x06R\x05runId\x12\x1d\n" +
 	"\n" +
 	"sync_count\x18\x04 \x01(\x04R\tsyncCount\x12,\n" +
-	"\x12abandonment_run_id\x18\x05 \x01(\x06R\x10abandonmentRunId\"\xac\x06\n" +
+	"\x12abandonment_run_id\x18\x05 \x01(\x06R\x10abandonmentRunId\x12 \n" +
+	"\vincarnation\x18\x06 \x01(\x04R\vincarnation\"\xce\x06\n" +
 	"\rEvidenceState\x12&\n" +
 	"\x0fabsent_node_ids\x18\x01 \x03(\rR\rabsentNodeIds\x12$\n" +
 	"\x0eis_rolled_back\x18\x02 \x01(\bR\fisRolledBack\x125\n" +
@@ -1039,7 +1058,8 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"\x0fasync_witnesses\x18x \x03(\v2!.tristore.replication.StopWitnessR\x0easyncWitnesses\x12(\n" +
 	"\x10reported_run_ids\x18y \x03(\x06R\x0ereportedRunIds\x12*\n" +
 	"\x11has_late_rollback\x18z \x01(\bR\x0fhasLateRollback\x12+\n" +
-	"\x12lock_birth_time_ns\x18{ \x01(\x10R\x0flockBirthTimeNsJ\x04\b5\x106R\n" +
+	"\x12lock_birth_time_ns\x18{ \x01(\x10R\x0flockBirthTimeNs\x12 \n" +
+	"\vincarnation\x18| \x01(\x04R\vincarnationJ\x04\b5\x106R\n" +
 	"birth_time\"?\n" +
 	"\rPinnedWitness\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x15\n" +

@@ -30,6 +30,7 @@ func (m *SyncCounter) CloneVT() *SyncCounter {
 	r.RunId = m.RunId
 	r.SyncCount = m.SyncCount
 	r.AbandonmentRunId = m.AbandonmentRunId
+	r.Incarnation = m.Incarnation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -54,6 +55,7 @@ func (m *EvidenceState) CloneVT() *EvidenceState {
 	r.StopRecord = m.StopRecord.CloneVT()
 	r.HasLateRollback = m.HasLateRollback
 	r.LockBirthTimeNs = m.LockBirthTimeNs
+	r.Incarnation = m.Incarnation
 	if rhs := m.AbsentNodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -372,6 +374,9 @@ func (this *SyncCounter) EqualVT(that *SyncCounter) bool {
 	if this.AbandonmentRunId != that.AbandonmentRunId {
 		return false
 	}
+	if this.Incarnation != that.Incarnation {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -488,6 +493,9 @@ func (this *EvidenceState) EqualVT(that *EvidenceState) bool {
 		return false
 	}
 	if this.LockBirthTimeNs != that.LockBirthTimeNs {
+		return false
+	}
+	if this.Incarnation != that.Incarnation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -872,6 +880,11 @@ func (m *SyncCounter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Incarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.AbandonmentRunId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AbandonmentRunId))
@@ -932,6 +945,13 @@ func (m *EvidenceState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Incarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.LockBirthTimeNs != 0 {
 		i -= 8
@@ -1792,6 +1812,9 @@ func (m *SyncCounter) SizeVT() (n int) {
 	if m.AbandonmentRunId != 0 {
 		n += 9
 	}
+	if m.Incarnation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1857,6 +1880,9 @@ func (m *EvidenceState) SizeVT() (n int) {
 	}
 	if m.LockBirthTimeNs != 0 {
 		n += 10
+	}
+	if m.Incarnation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2202,6 +2228,25 @@ func (m *SyncCounter) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AbandonmentRunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Incarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2689,6 +2734,25 @@ func (m *EvidenceState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LockBirthTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 124:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Incarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

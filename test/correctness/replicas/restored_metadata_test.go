@@ -236,3 +236,37 @@ func TestOriginalDirectoriesServeAfterARefusedRestore(t *testing.T) {
 		c.RequireKeys(firstGatewayIndex, keys, nil)
 	})
 }
+
+// The copies hold the first acceptance. The run that accepted the second loss does not descend from it.
+func TestRestoreFromBetweenTwoAcceptedLossesIsDetected(t *testing.T) {
+	runWithDedicatedNodes(t, func(_ *testing.T, c dedicatedCluster) {
+		restoreAndRestart := func(copies map[int]testcluster.Disks) {
+			c.Crash(c.ListNodes()...)
+			c.restoreDisks(copies)
+			c.Start(c.ListNodes()...)
+			time.Sleep(5 * time.Second)
+		}
+		acceptLoss := func(copies map[int]testcluster.Disks, prefix string) []string {
+			restoreAndRestart(copies)
+			c.AcceptDataLoss(c.metadata...)
+			c.WaitUntilReady()
+			keys := c.PutObjects(firstGatewayIndex, prefix, 1)
+			time.Sleep(publicationDelay)
+			return keys
+		}
+		firstCopies, secondCopies := c.CopyNodeDisks(c.metadata...), c.CopyNodeDisks(c.metadata...)
+		time.Sleep(publicationDelay)
+		firstKeys := acceptLoss(firstCopies, "first")
+		copies := c.CopyNodeDisks(c.metadata...)
+		keys := acceptLoss(secondCopies, "second")
+		restoreAndRestart(copies)
+		c.requireRefusal(firstGatewayIndex, keys[0])
+		for _, directory := range []string{node.ControlStoreDirectory, node.IndexStoreDirectory} {
+			if !c.FindHost(c.metadata[0], directory).IsRolledBack() {
+				c.T.Fatalf("the restored %s store is not rolled back, although its witnesses have later counters", directory)
+			}
+		}
+		c.AcceptDataLoss(c.metadata...)
+		c.waitUntilReadable(firstKeys)
+	})
+}
