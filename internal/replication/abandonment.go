@@ -69,6 +69,7 @@ func (w *witness) recordAbandonment() error {
 	e.state.AbandonmentRunId = h.identity.RunId
 	e.state.IsRolledBackAfterAbandonment = false
 	e.state.HasLateRollback = false
+	h.asyncWitnesses.isOutdated.Store(false)
 	e.needsSync = true // A queued write can hold the previous state.
 	return w.commitState()
 }

@@ -3,7 +3,6 @@ package replication
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/replication/election"
 	"github.com/tristore/tristore/internal/replication/nodewitness"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/rpc"
 )
 
 // surveyDelayTicks after its start, a store that is not current begins the survey although no group needs its proof.
@@ -26,6 +26,8 @@ type asyncWitnesses struct {
 	birthTime int64
 	// hasJoinedGroup is set once a replica takes part in Raft. Until then the run has acknowledged nothing.
 	hasJoinedGroup atomic.Bool
+	// isOutdated is set once a witness has contradicted this run too late for its proof. The store then serves no client.
+	isOutdated atomic.Bool
 }
 
 func (a *asyncWitnesses) startRun() {
@@ -47,6 +49,28 @@ func (h *Host) GetSyncCounters() *pb.SyncCounterSet {
 		return nil
 	}
 	return h.asyncWitnesses.GetCounters()
+}
+
+// CheckCaller must precede every request of a client that needs current rows. ctx is that of its RPC handler.
+//
+// A process that has resumed from a snapshot of its memory does not restart, but its clients greet it again. The store
+// then compares the counters in the greeting, and those of one witness that is no voter. The result is ErrOutdated from
+// the first contradiction on.
+func (h *Host) CheckCaller(ctx context.Context) error {
+	a := &h.asyncWitnesses
+	rpc.CheckGreeting(ctx, h.identity.RunId, func(content []byte) {
+		if list := (&pb.SyncCounterList{}); len(content) > 0 && list.UnmarshalVT(content) == nil {
+			_ = a.CompareCounters(list.Counters, rpc.PeerFromContext(ctx)) // A store that has stopped serves nothing.
+		}
+		peers := h.ListPeers()
+		a.WaitForIndependentWitness(h.ctx, func(nodeID uint32) bool {
+			return nodeID == h.nodeID || slices.ContainsFunc(peers, func(p PeerStatus) bool { return p.NodeID == nodeID })
+		})
+	})
+	if a.isOutdated.Load() {
+		return ErrOutdated
+	}
+	return nil
 }
 
 // GetCounters implements nodewitness.AsyncStore.
@@ -79,7 +103,7 @@ func (a *asyncWitnesses) compareCounter(counter *pb.SyncCounter, nodeID uint32) 
 	}
 	var isLate bool
 	if counter.RunId == h.identity.RunId {
-		if counter.SyncCount <= e.syncCount.Load() {
+		if !h.resumption.isForeignSyncCount(counter.SyncCount) {
 			return
 		}
 		h.config.Logger.Error("store is older than a witness remembers it", "error", makeResumptionError(nodeID, counter))
@@ -95,6 +119,10 @@ func (a *asyncWitnesses) compareCounter(counter *pb.SyncCounter, nodeID uint32) 
 	e.state.ReportedRunIds = append(e.state.ReportedRunIds, counter.RunId)
 	e.state.HasLateRollback = e.state.HasLateRollback || isLate
 	e.needsSync = true
+	if isLate {
+		a.isOutdated.Store(true)
+		h.sender.sendLivenessHeartbeats()
+	}
 }
 
 func (a *asyncWitnesses) handleTick() {
@@ -164,8 +192,12 @@ func (b *counterSetBuilder) buildSet(w *witness) *pb.SyncCounterSet {
 		return b.set
 	}
 	own := w.makeSyncCounter()
-	counters := append(make([]*pb.SyncCounter, 0, 1+len(b.peerCounters)), own)
-	list := pb.SyncCounterList{Counters: slices.AppendSeq(counters, maps.Values(b.peerCounters))}
+	list := pb.SyncCounterList{
+		Counters: append(make([]*pb.SyncCounter, 0, 1+len(b.peerCounters)), own), NodeIds: append(make([]uint32, 0, 1+len(b.peerCounters)), w.host.nodeID),
+	}
+	for nodeID, counter := range b.peerCounters {
+		list.Counters, list.NodeIds = append(list.Counters, counter), append(list.NodeIds, nodeID)
+	}
 	encoded, _ := list.MarshalVT() // It fails for no value of these types.
 	b.sequence++
 	b.set, b.ownSyncCount = &pb.SyncCounterSet{RunId: own.RunId, Sequence: b.sequence, Counters: encoded}, own.SyncCount

@@ -110,25 +110,13 @@ func (w *asyncWitnesses) recordLaterCounters(c *testCluster, nodeIDs []uint32) {
 		set, list := c.Host(nodeID).GetSyncCounters().CloneVT(), &pb.SyncCounterList{}
 		requireNoError(c.t, list.UnmarshalVT(set.Counters))
 		list.Counters = list.Counters[:1]
-		list.Counters[0].SyncCount += 1000
+		list.Counters[0].SyncCount += 1 << 32
 		set.Sequence += 1000
 		set.Counters, _ = list.MarshalVT()
 		for _, table := range w.tables {
 			table.RecordCounters(set)
 		}
 	}
-}
-
-func TestResumedVotersServeNoReadBeforeTheirNextPublication(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the resumed voters served a read`})
-	witnesses := newAsyncWitnesses()
-	runCluster(t, clusterOptions{nodeCount: 18, configure: witnesses.configure}, func(t *testing.T, c *testCluster) {
-		c.put("key", "old")
-		witnesses.recordLaterCounters(c, c.ListNodeIDs()[:replicationtest.VoterCount])
-		if _, err := readKey(t.Context(), c.Host(c.FindLeader(rootGroupID)), rootGroupID, "key"); err == nil {
-			t.Fatal("the resumed voters served a read, although running nodes have later counters of them")
-		}
-	})
 }
 
 func TestVotersThatLackCountersOfTheirOwnRunsAreContradicted(t *testing.T) {

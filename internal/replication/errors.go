@@ -24,6 +24,8 @@ var (
 	ErrCorrupt = pebblestore.ErrCorrupt
 	// ErrClosed reports that the host was closed or that its store has failed.
 	ErrClosed = logstore.ErrClosed
+	// ErrOutdated reports that a witness has seen a later state of the store than the one from which this process continues.
+	ErrOutdated = errors.New("the store is older than a witness remembers it")
 	// ErrForeignStore reports that a store belongs to another cluster, node or application.
 	ErrForeignStore = logstore.ErrForeignStore
 )

@@ -145,7 +145,7 @@ func (w *witness) makeSyncCounter() *pb.SyncCounter {
 func (w *witness) syncWithCounter() error {
 	batch := w.host.store.NewBatch(nil)
 	counter := w.makeSyncCounter()
-	counter.SyncCount++
+	counter.SyncCount = w.host.resumption.issueSyncCount()
 	batch.SetMessage(logstore.MakeStoreRowKey(logstore.KindOwnCounter, counter.RunNumber), counter)
 	if err := w.host.store.Commit(batch, pebble.Sync); err != nil {
 		return err

@@ -2,7 +2,10 @@ package replication
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/tristore/tristore/internal/replication/proof"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
@@ -12,12 +15,32 @@ import (
 // its replicas are confirmed. A witness that has heard the original since the snapshot refuses its messages, and reports
 // the later counter with its next heartbeat. The store is then moved aside at once, even if its groups need it: a
 // resumed leader may have written other entries with the indexes and the term of the lost ones.
+//
+// Voters that resume together agree with each other. The asynchronous witnesses find those; see Host.CheckCaller.
 
 // resumptionDetector detects that this process or a peer has resumed from a snapshot of its memory.
 type resumptionDetector struct {
 	host *Host
 	// disclosures are indexed by node ID. They outlive the state of a silent peer.
 	disclosures map[uint32]proof.Disclosure
+
+	historyMutex sync.Mutex
+	history      proof.SyncHistory
+}
+
+// issueSyncCount is safe for concurrent use. The time is part of the nonce, because a snapshot includes the state of the
+// random generator.
+func (d *resumptionDetector) issueSyncCount() uint64 {
+	d.historyMutex.Lock()
+	defer d.historyMutex.Unlock()
+	return d.history.IssueCount(uint16(rand.Int64() ^ time.Now().UnixNano()))
+}
+
+// isForeignSyncCount reports whether only another copy of this process can have issued syncCount.
+func (d *resumptionDetector) isForeignSyncCount(syncCount uint64) bool {
+	d.historyMutex.Lock()
+	defer d.historyMutex.Unlock()
+	return d.history.IsContradictedBy(syncCount)
 }
 
 // discloseSyncCount returns the sync count for a message to p. See proof.Disclosure.

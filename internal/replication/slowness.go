@@ -51,7 +51,9 @@ func (h *Host) SuppressLeaderTransfer() {
 func (h *Host) IsSlow() bool { return h.isSlow.Load() }
 
 // declinesLeadership reports whether the store hands its leaderships off and accepts no transfer.
-func (h *Host) declinesLeadership() bool { return h.isDraining || h.slowness.IsSlow(h.tickCount) }
+func (h *Host) declinesLeadership() bool {
+	return h.isDraining || h.slowness.IsSlow(h.tickCount) || h.asyncWitnesses.isOutdated.Load()
+}
 
 // detectSlowness tells the peers when the store becomes slow. tickLeader then transfers the groups that are awake; see shouldHandOff.
 // A quiescent group stays until it gets a request, so thousands of idle ranges cause no elections.

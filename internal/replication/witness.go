@@ -100,6 +100,9 @@ func (w *witness) handleEvidence(p *peer, message *pb.Evidence) {
 	h := w.host
 	e := &w.evidence
 	p.isCurrent = message.GetIsCurrent()
+	if message.GetHasLateRollback() && !p.hasLateRollback {
+		h.asyncWitnesses.RepeatSurvey() // The peer's witness can be the only one that contradicts this store too.
+	}
 	p.hasLateRollback = message.GetHasLateRollback()
 	if message.GetRecipientRunId() != h.identity.RunId {
 		return // the peer may have yet to receive the last counter of this store's previous run

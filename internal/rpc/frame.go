@@ -29,7 +29,8 @@ const (
 	frameKindResponseDropped                      // the handler ran, and its response could not be sent
 	frameKindPing
 	frameKindPong
-	frameKindUpdate // a response to a subscription, which continues
+	frameKindUpdate   // a response to a subscription, which continues
+	frameKindGreeting // see Transport.SetGreeting
 )
 
 // frame is the unit of transmission; docs/formats/rpc.md has its layout. It owns one reference to
@@ -102,7 +103,7 @@ func (s *stream) readFrame() (frame, error) {
 		callID:   binary.LittleEndian.Uint64(header[8:]),
 	}
 	isSealed := header[1] == flagSealedPayload && s.readCipher != nil
-	if received.kind < frameKindRequest || received.kind > frameKindUpdate || header[1] != 0 && !isSealed {
+	if received.kind < frameKindRequest || received.kind > frameKindGreeting || header[1] != 0 && !isSealed {
 		return frame{}, fmt.Errorf("invalid frame kind %d with flags %d", header[0], header[1])
 	}
 	messageSize, payloadSize := int(binary.LittleEndian.Uint32(header[16:])), int(binary.LittleEndian.Uint32(header[20:]))

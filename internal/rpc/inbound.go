@@ -25,6 +25,7 @@ type inboundConnection struct {
 	ctx          context.Context
 	cancel       context.CancelCauseFunc
 	handlerCount atomic.Int32
+	greeting     atomic.Pointer[greeting]
 	// hasReplied is set by every reply. It and lastProgressTime serve reportProgress.
 	hasReplied       atomic.Bool
 	lastProgressTime time.Time
@@ -69,7 +70,7 @@ func (t *Transport) serveConnection(conn net.Conn) {
 	c := newInboundConnection(ctx, cancel, t, s.peer)
 	s.socket.onReceive = c.reportProgress
 	s.enableDirectWrites(c.queue, request.lane, maxDirectReplyBytes)
-	s.run(ctx, c.queue, t.metrics.countReceivedBytes(request.lane, c.handleFrame), cancel)
+	s.run(ctx, c.queue, s.writeFrames, t.metrics.countReceivedBytes(request.lane, c.handleFrame), cancel)
 	c.queue.close(net.ErrClosed)
 }
 
@@ -101,6 +102,8 @@ func (c *inboundConnection) handleFrame(received frame) error {
 		c.replyWithError(received.callID, frameKindRejected, fmt.Errorf("%w %d", ErrUnknownMethod, received.method))
 	case frameKindPing:
 		c.sendPong()
+	case frameKindGreeting:
+		c.recordGreeting(received)
 	default:
 		received.release()
 		return fmt.Errorf("client sent a frame of kind %d", received.kind)

@@ -137,7 +137,7 @@ func (c *outboundConnection) runRemotely() {
 	c.mutex.Unlock()
 	c.peer.recordContact()
 	s.enableDirectWrites(c.queue, c.lane, maxDirectRequestBytes)
-	s.run(c.ctx, c.queue, t.metrics.countReceivedBytes(c.lane, c.handleFrame), c.cancel)
+	s.run(c.ctx, c.queue, c.addGreetings(s), t.metrics.countReceivedBytes(c.lane, c.handleFrame), c.cancel)
 }
 
 func (c *outboundConnection) recordReceipt() {
@@ -222,7 +222,7 @@ func (c *outboundConnection) listCallsLocked() []*pendingCall {
 }
 
 func (c *outboundConnection) handleFrame(reply frame) error {
-	if reply.kind == frameKindRequest || reply.kind == frameKindPing {
+	if reply.kind == frameKindRequest || reply.kind == frameKindPing || reply.kind == frameKindGreeting {
 		reply.release()
 		return fmt.Errorf("server sent a frame of kind %d", reply.kind)
 	}

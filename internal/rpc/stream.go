@@ -154,13 +154,13 @@ func acceptStream(conn net.Conn, credentials *pki.Credentials, localNode uint32,
 	return s, request, markLane(conn, request.lane)
 }
 
-// run writes the frames of queue and passes received frames to handle, until either fails or ctx
+// run passes the frames of queue to write and received frames to handle, until either fails or ctx
 // ends. It reports the failure to abort, which must close the socket and end ctx.
-func (s *stream) run(ctx context.Context, queue *sendQueue, handle func(frame) error, abort func(error)) {
+func (s *stream) run(ctx context.Context, queue *sendQueue, write func([]frame) error, handle func(frame) error, abort func(error)) {
 	s.socket.enableWriteBuffer()
 	s.records = writeBuffer{destination: s.plaintext, capacity: tlsRecordSize}
 	var writer sync.WaitGroup
-	writer.Go(func() { abort(queue.drain(ctx, s.writeFrames)) })
+	writer.Go(func() { abort(queue.drain(ctx, write)) })
 	defer writer.Wait()
 	for {
 		received, err := s.readFrame()

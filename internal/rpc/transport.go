@@ -87,6 +87,8 @@ type Transport struct {
 	scheduler *Scheduler
 	handlers  [methodCount]atomic.Pointer[dispatchFunc]
 	peers     sync.Map // node ID to *peer
+	// buildGreeting is nil until SetGreeting.
+	buildGreeting atomic.Pointer[func(node uint32) []byte]
 
 	handlerPool *worker.Pool
 	ctx         context.Context

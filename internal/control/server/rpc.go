@@ -30,7 +30,7 @@ func handleOnLeader[Request leaderRequest, Response rpc.Message](
 ) {
 	method.Handle(s.transport, func(ctx context.Context, request Request) (response Response, err error) {
 		leader := s.getConfirmedLeader()
-		if leader == nil {
+		if leader == nil || s.host.CheckCaller(ctx) != nil {
 			return response, control.ErrNotLeader
 		}
 		if err := control.CheckClusterID(leader.getMap(), request.GetClusterId()); err != nil {

@@ -19,6 +19,9 @@ type commandOutcome struct {
 }
 
 func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch) (*indexpb.Response, error) {
+	if err := s.host.CheckCaller(ctx); err != nil {
+		return nil, err
+	}
 	if authorizeMutations(ctx, request.Mutations) != nil {
 		response := newResponse(len(request.Mutations))
 		for _, result := range response.Results {

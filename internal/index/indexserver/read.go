@@ -16,6 +16,9 @@ import (
 const maxResponseBytes = 8 << 20
 
 func (s *Server) handleRead(ctx context.Context, request *indexpb.ReadBatch) (*indexpb.Response, error) {
+	if err := s.host.CheckCaller(ctx); err != nil {
+		return nil, err
+	}
 	if leaderID := request.RelayToNodeId; leaderID != 0 {
 		request.RelayToNodeId = 0
 		return relay(ctx, s, indexpb.ReadMethod, leaderID, request, request.Reads), nil

@@ -57,13 +57,14 @@ type AsyncClient struct {
 	publishWakeup, surveyStarted       chan struct{}
 	hasStartedSurvey, isSurveyComplete atomic.Bool
 	// firstRoundEnded is closed once the survey has asked every node.
-	firstRoundEnded chan struct{}
+	firstRoundEnded  chan struct{}
+	repetitionWakeup chan struct{}
 }
 
 // NewAsyncClient continues from the witnesses in the store's durable state.
 func NewAsyncClient(config AsyncConfig, storeID uint64, witnesses []*pb.StopWitness) *AsyncClient {
 	c := &AsyncClient{config: config, storeID: storeID, publishWakeup: make(chan struct{}, 1), surveyStarted: make(chan struct{})}
-	c.firstRoundEnded = make(chan struct{})
+	c.firstRoundEnded, c.repetitionWakeup = make(chan struct{}), make(chan struct{}, 1)
 	c.witnesses.Store(&witnesses)
 	c.isSurveyComplete.Store(config.Nodes == nil)
 	return c
@@ -85,6 +86,35 @@ func (c *AsyncClient) StartSurvey() {
 	if !c.hasStartedSurvey.Swap(true) {
 		close(c.surveyStarted)
 	}
+}
+
+// RepeatSurvey asks every node once more, without blocking.
+func (c *AsyncClient) RepeatSurvey() { timing.Notify(c.repetitionWakeup) }
+
+// WaitForIndependentWitness returns once the store has compared the counters of a witness that is not a peer, and at the
+// latest after callTimeout. It returns at once if the loss of a site and a machine could leave no such witness.
+func (c *AsyncClient) WaitForIndependentWitness(ctx context.Context, isPeer func(nodeID uint32) bool) {
+	witnesses := slices.DeleteFunc(slices.Clone(c.ListWitnesses()), func(witness *pb.StopWitness) bool { return isPeer(witness.NodeId) })
+	var siteCounts [cluster.SiteCount]int
+	for _, witness := range witnesses {
+		siteCounts[witness.Site]++
+	}
+	if len(witnesses) <= slices.Max(siteCounts[:])+1 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, witness := range witnesses {
+		calls.Go(func() {
+			// After a resumption, the first call finds its connection broken.
+			for _, err := c.exchangeCounters(ctx, witness.NodeId, nil); err != nil && timing.Sleep(ctx, retryInterval); {
+				_, err = c.exchangeCounters(ctx, witness.NodeId, nil)
+			}
+			cancel()
+		})
+	}
+	calls.Wait()
 }
 
 // WaitForFirstRound starts the survey, and returns once every node has answered it or timed out, or when ctx ends.
@@ -118,6 +148,8 @@ func (c *AsyncClient) Run(ctx context.Context) {
 		case <-surveyStarted:
 			surveyStarted = nil
 			goroutines.Go(func() { c.runSurvey(ctx) })
+		case <-c.repetitionWakeup:
+			c.surveyNodes(ctx, c.config.Nodes.ListNodes(), map[uint32]*pb.SyncCounterList{})
 		case <-c.publishWakeup:
 			if nodeID := c.chooseRecipient(ctx, round); nodeID != 0 {
 				goroutines.Go(func() { _, _ = c.exchangeCounters(ctx, nodeID, c.config.Store.GetCounters()) }) // The next witness follows.

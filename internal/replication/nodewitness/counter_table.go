@@ -62,9 +62,21 @@ func NewCounterTable(drives DriveRecords) *CounterTable {
 	return &CounterTable{drives: drives, sets: map[uint64]counterSetEntry{}, stored: map[uint64]*storedCounters{}}
 }
 
-// Serve answers the requests of stores until transport is closed.
+// Serve answers the requests of stores until transport is closed, and greets each node with the counters of its stores.
 func (t *CounterTable) Serve(transport *rpc.Transport) {
 	counterMethod.Handle(transport, t.handleRequest)
+	transport.SetGreeting(t.buildGreeting)
+}
+
+func (t *CounterTable) buildGreeting(nodeID uint32) []byte {
+	var counters []*pb.SyncCounter
+	for _, list := range t.decodeSets() {
+		if index := slices.Index(list.NodeIds, nodeID); index >= 0 && index < len(list.Counters) {
+			counters = append(counters, list.Counters[index])
+		}
+	}
+	encoded, _ := (&pb.SyncCounterList{Counters: compactCounters(counters)}).MarshalVT() // It fails for no value of these types.
+	return encoded
 }
 
 // RecordCounters keeps set, which a response has carried. It does nothing if t or set is nil.
@@ -87,7 +99,7 @@ func (t *CounterTable) RecordCounters(set *pb.SyncCounterSet) {
 }
 
 func (t *CounterTable) handleRequest(ctx context.Context, request *pb.CounterRequest) (*pb.SyncCounterList, error) {
-	t.RecordCounters(request.Published)
+	defer t.RecordCounters(request.Published) // A resumed process must first get the set that it replaces.
 	if t.drives != nil {
 		stored, err := t.loadStoredCounters(ctx, request.StoreId)
 		if err != nil {
@@ -142,23 +154,45 @@ func (t *CounterTable) writeCounter(stored *storedCounters, counter *pb.SyncCoun
 	}
 }
 
-// listCounters returns the highest counter of each run of a store.
 func (t *CounterTable) listCounters(storeID uint64) *pb.SyncCounterList {
 	var counters []*pb.SyncCounter
 	var isCopy bool
 	t.mutex.Lock()
-	entries := slices.Collect(maps.Values(t.sets))
 	if stored := t.stored[storeID]; stored != nil {
 		counters, isCopy = slices.Clone(stored.counters), stored.isCopy
 	}
 	t.mutex.Unlock()
+	for _, list := range t.decodeSets() {
+		counters = append(counters, slices.DeleteFunc(list.Counters, func(counter *pb.SyncCounter) bool { return counter.StoreId != storeID })...)
+	}
+	return &pb.SyncCounterList{Counters: compactCounters(counters), IsCopy: isCopy}
+}
+
+func (t *CounterTable) decodeSets() (lists []*pb.SyncCounterList) {
+	t.mutex.Lock()
+	entries := slices.Collect(maps.Values(t.sets))
+	t.mutex.Unlock()
 	for _, entry := range entries {
-		counters = append(counters, selectCounters(entry.SyncCounterSet, storeID)...)
+		if list := (&pb.SyncCounterList{}); list.UnmarshalVT(entry.Counters) == nil {
+			lists = append(lists, list)
+		}
+	}
+	return lists
+}
+
+// compactCounters keeps the highest counter of each run, and every count of a store's last run. The highest of those can
+// be from a resumed process that has overtaken the original.
+func compactCounters(counters []*pb.SyncCounter) []*pb.SyncCounter {
+	lastRunNumbers := map[uint64]uint64{}
+	for _, counter := range counters {
+		lastRunNumbers[counter.StoreId] = max(lastRunNumbers[counter.StoreId], counter.RunNumber)
 	}
 	slices.SortFunc(counters, func(a, b *pb.SyncCounter) int {
-		return cmp.Or(cmp.Compare(a.RunNumber, b.RunNumber), cmp.Compare(a.RunId, b.RunId), cmp.Compare(b.SyncCount, a.SyncCount))
+		return cmp.Or(cmp.Compare(a.RunNumber, b.RunNumber), cmp.Compare(a.RunId, b.RunId), cmp.Compare(b.SyncCount, a.SyncCount), cmp.Compare(b.Incarnation, a.Incarnation))
 	})
-	return &pb.SyncCounterList{Counters: slices.CompactFunc(counters, func(a, b *pb.SyncCounter) bool { return a.RunId == b.RunId }), IsCopy: isCopy}
+	return slices.CompactFunc(counters, func(a, b *pb.SyncCounter) bool {
+		return a.RunId == b.RunId && (a.SyncCount == b.SyncCount || a.RunNumber < lastRunNumbers[a.StoreId])
+	})
 }
 
 // selectCounters returns the counters of one store in set, which may be nil.

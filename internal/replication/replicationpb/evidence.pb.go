@@ -28,7 +28,7 @@ type SyncCounter struct {
 	// Runs are numbered from 1. A restored store repeats a number, but not a run ID.
 	RunNumber uint64 `protobuf:"varint,2,opt,name=run_number,json=runNumber,proto3" json:"run_number,omitempty"`
 	RunId     uint64 `protobuf:"fixed64,3,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	// The number of syncs in the run.
+	// It rises with every sync of the run. From release 0.6.0 its low bits are a nonce; see proof.SyncHistory.
 	SyncCount uint64 `protobuf:"varint,4,opt,name=sync_count,json=syncCount,proto3" json:"sync_count,omitempty"`
 	// EvidenceState.abandonment_run_id at the start of the run.
 	AbandonmentRunId uint64 `protobuf:"fixed64,5,opt,name=abandonment_run_id,json=abandonmentRunId,proto3" json:"abandonment_run_id,omitempty"`
@@ -808,7 +808,9 @@ type SyncCounterList struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Counters []*SyncCounter         `protobuf:"bytes,1,rep,name=counters,proto3" json:"counters,omitempty"`
 	// In a response: the node's file of the store is a copy, and the store has published nothing since the node started.
-	IsCopy        bool `protobuf:"varint,2,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	IsCopy bool `protobuf:"varint,2,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	// In a SyncCounterSet: the node of each counter.
+	NodeIds       []uint32 `protobuf:"fixed32,3,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -855,6 +857,13 @@ func (x *SyncCounterList) GetIsCopy() bool {
 		return x.IsCopy
 	}
 	return false
+}
+
+func (x *SyncCounterList) GetNodeIds() []uint32 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
 }
 
 // CounterRequest asks a node for all counters of a store that it has. The response is a SyncCounterList.
@@ -1100,10 +1109,11 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"\x0eSyncCounterSet\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1a\n" +
-	"\bcounters\x18\x03 \x01(\fR\bcounters\"i\n" +
+	"\bcounters\x18\x03 \x01(\fR\bcounters\"\x84\x01\n" +
 	"\x0fSyncCounterList\x12=\n" +
 	"\bcounters\x18\x01 \x03(\v2!.tristore.replication.SyncCounterR\bcounters\x12\x17\n" +
-	"\ais_copy\x18\x02 \x01(\bR\x06isCopy\"o\n" +
+	"\ais_copy\x18\x02 \x01(\bR\x06isCopy\x12\x19\n" +
+	"\bnode_ids\x18\x03 \x03(\aR\anodeIds\"o\n" +
 	"\x0eCounterRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12B\n" +
 	"\tpublished\x18\x02 \x01(\v2$.tristore.replication.SyncCounterSetR\tpublished\"\xb7\x03\n" +
