@@ -21,7 +21,7 @@ A store ignores the counters from before its last acceptance. It took every run 
 | Compare the times of the acceptances | Not built. A clock would decide safety. |
 | A counter has the highest incarnation of its store's groups | Chosen. Every acceptance starts an incarnation above all earlier ones, so it covers no counter with a higher incarnation than the store's. |
 
-The first version of the test accepted the second loss on the directories of the first, and passed without the fix: one drive of a witness still had the run of the second acceptance, which names the first.
+The first version of the test passed without the fix: one drive of a witness still had the run of the second acceptance, which names the first.
 
 ## Test
 

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
+	"io/fs"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -25,6 +28,8 @@ const (
 	witnessBirthTimeOffset = BlockSize - 8
 )
 
+var errCorruptWitnessFile = errors.New("witness file is corrupt")
+
 // StoreWitness keeps the sync counters of index and control stores on the node's data drives. It
 // implements replication.DriveWitness. A record that is lost only weakens the evidence, so I/O errors
 // are not returned. A write error fails the drive, like that of a shard.
@@ -41,20 +46,36 @@ func formatWitnessFileName(storeID uint64) string {
 	return fmt.Sprintf("%s%016x", witnessFilePrefix, storeID)
 }
 
-// ReadRecords calls visit with each intact record of storeID, and whether its file was copied since it was written. A
-// drive that hangs delays no other.
+// CountDrives returns the number of directories.
+func (w *StoreWitness) CountDrives() int { return len(w.Directories) }
+
+// ReadRecords calls visit for each directory that holds a readable drive, with its intact record of storeID or nil, and
+// whether that file was copied since it was written. A drive that hangs delays no other.
 func (w *StoreWitness) ReadRecords(storeID uint64, visit func(record []byte, isCopy bool)) {
 	var reads sync.WaitGroup
 	for _, filesystem := range w.Directories {
 		reads.Go(func() {
 			name := formatWitnessFileName(storeID)
-			if record, writtenBirthTime, err := readWitnessRecord(filesystem, name); err == nil {
+			record, writtenBirthTime, err := readWitnessRecord(filesystem, name)
+			if err == nil {
 				birthTime := filesystem.ReadBirthTime(name)
 				visit(record, birthTime != writtenBirthTime && birthTime != 0 && writtenBirthTime != 0)
+			} else if isRecordLost(filesystem, name) {
+				visit(nil, false)
 			}
 		})
 	}
 	reads.Wait()
+}
+
+// isRecordLost reports whether filesystem is a drive on which name is absent or corrupt. It reads name after the
+// superblock, because the drive can be mounted at any time.
+func isRecordLost(filesystem drivefs.FS, name string) bool {
+	if _, _, err := loadSuperblock(filesystem); err != nil {
+		return false
+	}
+	_, _, err := readWitnessRecord(filesystem, name)
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, errCorruptWitnessFile)
 }
 
 func readWitnessRecord(filesystem drivefs.FS, name string) (record []byte, birthTime int64, err error) {
@@ -68,7 +89,7 @@ func readWitnessRecord(filesystem drivefs.FS, name string) (record []byte, birth
 	byteCount, err := file.ReadAt(block.Bytes, 0)
 	if err != nil || byteCount != BlockSize || !bytes.HasPrefix(block.Bytes, []byte(witnessMagic)) ||
 		binary.LittleEndian.Uint32(block.Bytes[witnessChecksumOffset:]) != crc32.Checksum(block.Bytes[witnessLengthOffset:], castagnoliTable) {
-		return nil, 0, cmp.Or(err, fmt.Errorf("witness file %s is corrupt", name))
+		return nil, 0, cmp.Or(err, fmt.Errorf("%w: %s", errCorruptWitnessFile, name))
 	}
 	record = bytes.Clone(block.Bytes[witnessRecordOffset:][:block.Bytes[witnessLengthOffset]])
 	return record, int64(binary.LittleEndian.Uint64(block.Bytes[witnessBirthTimeOffset:])), nil

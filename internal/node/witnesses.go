@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
 	controlclient "github.com/tristore/tristore/internal/control/client"
@@ -30,17 +32,26 @@ func (n *Node) newCounterTable() *nodewitness.CounterTable {
 type witnessDirectory struct{ control *controlclient.Client }
 
 // ListNodes returns the nodes of the cluster file until there is a map, because control may be the store that asks.
+// It ignores the cluster version, which a restore of control lowers.
 func (d witnessDirectory) ListNodes() (nodes []*clusterpb.Node) {
 	m := d.control.Map()
 	if m.Version == 0 {
 		return d.control.Config().Seeds
 	}
 	for _, node := range m.Nodes {
-		if node.State != clusterpb.Node_REMOVED && m.Supports(release.AsyncWitnesses) {
+		if node.State != clusterpb.Node_REMOVED {
 			nodes = append(nodes, node)
 		}
 	}
 	return nodes
+}
+
+func (d witnessDirectory) ListNodesWithDrives() []*clusterpb.Node {
+	hasDrive := map[uint32]bool{}
+	for _, registered := range d.control.Map().Drives {
+		hasDrive[registered.NodeId] = true
+	}
+	return slices.DeleteFunc(slices.Clone(d.ListNodes()), func(node *clusterpb.Node) bool { return !hasDrive[node.Id] })
 }
 
 func (d witnessDirectory) SupportsAsyncWitnesses() bool {

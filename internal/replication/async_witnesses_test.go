@@ -40,6 +40,8 @@ func (w *asyncWitnesses) configure(nodeID uint32, config *replication.Config) {
 
 func (w *asyncWitnesses) SupportsAsyncWitnesses() bool { return true }
 
+func (w *asyncWitnesses) ListNodesWithDrives() []*clusterpb.Node { return w.ListNodes() }
+
 func (w *asyncWitnesses) ListNodes() (nodes []*clusterpb.Node) {
 	for _, member := range replicationtest.MakeMembers(replicationtest.VoterCount + 1)[:w.nodeCount] {
 		nodes = append(nodes, &clusterpb.Node{Id: member.NodeID, Site: uint32(member.Site), Machine: string(rune(member.NodeID)), Roles: &clusterpb.Roles{Storage: true}})
@@ -53,11 +55,15 @@ type witnessDrives struct {
 	nodeID uint64
 }
 
+func (witnessDrives) CountDrives() int { return 1 }
+
 func (d witnessDrives) ReadRecords(storeID uint64, visit func(record []byte, isCopy bool)) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if record := d.records[[2]uint64{d.nodeID, storeID}]; record != nil {
 		visit(record, d.isCopy)
+	} else {
+		visit(nil, false)
 	}
 }
 

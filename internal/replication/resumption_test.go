@@ -50,8 +50,8 @@ func TestResumedProcessIsMovedAside(t *testing.T) {
 		expected       bool
 	}{
 		"same counter":               {func(*pb.SyncCounter) {}, time.Minute, false},
-		"later sync":                 {func(counter *pb.SyncCounter) { counter.SyncCount += 10 }, 0, true},
-		"later sync, then overtaken": {func(counter *pb.SyncCounter) { counter.SyncCount += 10 }, time.Minute, true},
+		"later sync":                 {func(counter *pb.SyncCounter) { counter.SyncCount += 10 << 16 }, 0, true},
+		"later sync, then overtaken": {func(counter *pb.SyncCounter) { counter.SyncCount += 10 << 16 }, time.Minute, true},
 		"later run":                  {func(counter *pb.SyncCounter) { counter.RunNumber++; counter.RunId++ }, 0, true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -76,7 +76,7 @@ func TestWitnessRefusesMessagesWithALowerCounter(t *testing.T) {
 		for _, test := range []struct {
 			syncCount uint64
 			expected  bool
-		}{{1000, true}, {999, false}, {1000, true}} {
+		}{{1 << 32, true}, {1<<32 - 1, false}, {1 << 32, true}} {
 			request := &pb.Message{Kind: pb.MessageKind_KIND_TERM_REQUEST, GroupId: rootGroupID, FromReplicaId: 1, ToReplicaId: subjectNodeID}
 			w.deliver(&pb.Envelope{SyncCount: test.syncCount, Messages: []*pb.Message{request}})
 			requireEqual(t, "the request is answered", w.take(isKind(pb.MessageKind_KIND_TERM_RESPONSE)) != nil, test.expected)

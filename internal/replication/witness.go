@@ -260,7 +260,7 @@ func (w *witness) checkDriveCounters() {
 	}
 	h.config.DriveWitness.ReadRecords(h.store.ID(), func(record []byte, _ bool) {
 		counter := &pb.SyncCounter{}
-		if err := counter.UnmarshalVT(record); err == nil {
+		if record != nil && counter.UnmarshalVT(record) == nil {
 			h.inbox.postTask(func() { w.compareCounter(counter, "a data drive") })
 		}
 	})

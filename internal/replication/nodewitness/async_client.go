@@ -2,6 +2,7 @@ package nodewitness
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -21,8 +22,10 @@ const maxSurveyInterval = 10 * time.Second
 
 // NodeDirectory describes the cluster to an AsyncClient. Its methods are called concurrently, and must not block.
 type NodeDirectory interface {
-	// ListNodes returns every node that may have a CounterTable, this one included. It needs no control.
+	// ListNodes returns every node, this one included. It needs no control.
 	ListNodes() []*clusterpb.Node
+	// ListNodesWithDrives returns those of ListNodes that have formatted a drive.
+	ListNodesWithDrives() []*clusterpb.Node
 	// SupportsAsyncWitnesses reports whether the cluster version is known to allow them.
 	SupportsAsyncWitnesses() bool
 }
@@ -163,7 +166,7 @@ func (c *AsyncClient) Run(ctx context.Context) {
 // chooseRecipient updates the witnesses, and returns the one whose turn it is, or 0.
 func (c *AsyncClient) chooseRecipient(ctx context.Context, round int) uint32 {
 	if c.config.Nodes.SupportsAsyncWitnesses() {
-		planned := chooseStorageNodes(c.config.Nodes.ListNodes(), c.storeID, asyncWitnessesPerSite)
+		planned := chooseStorageNodes(c.config.Nodes.ListNodesWithDrives(), c.storeID, asyncWitnessesPerSite)
 		if !slices.EqualFunc(planned, c.ListWitnesses(), (*pb.StopWitness).EqualVT) {
 			c.witnesses.Store(&planned)
 			_ = c.config.Store.SyncState(ctx) // It fails only when the run ends.
@@ -196,7 +199,7 @@ func (c *AsyncClient) runSurvey(ctx context.Context) {
 			close(c.firstRoundEnded)
 		}
 		if !c.IsSurveyComplete() && ctx.Err() == nil {
-			missingNodeIDs := listMissingWitnesses(witnesses, nodes, selectTrustedNodes(answers, c.config.IsCopy))
+			missingNodeIDs := c.listAwaitedWitnesses(witnesses, nodes, answers)
 			c.isSurveyComplete.Store(len(missingNodeIDs) == 0)
 			if len(missingNodeIDs) > 0 && !hasWarned && time.Since(startTime) > blockedDelay {
 				hasWarned = true
@@ -214,15 +217,31 @@ func (c *AsyncClient) runSurvey(ctx context.Context) {
 	}
 }
 
-// surveyNodes asks those of nodes that have not answered, and adds the ones that do.
+// listAwaitedWitnesses returns the witnesses without which the survey is incomplete.
+//
+// A store that has named none may be a copy from before it did, as from before an upgrade. It waits for the ones that it
+// would name. Those need no drives, which a new cluster formats only once its stores run.
+func (c *AsyncClient) listAwaitedWitnesses(named []*pb.StopWitness, nodes []*clusterpb.Node, answers map[uint32]*pb.SyncCounterList) []uint32 {
+	isTrusted := selectTrustedNodes(answers, c.config.IsCopy)
+	if len(named) == 0 {
+		return listMissingWitnesses(chooseStorageNodes(nodes, c.storeID, asyncWitnessesPerSite), nodes, isTrusted)
+	}
+	maps.DeleteFunc(isTrusted, func(nodeID uint32, _ bool) bool { return answers[nodeID].LacksMostDrives })
+	return listMissingWitnesses(named, nodes, isTrusted)
+}
+
+// surveyNodes asks those of nodes that have not answered from all their drives, and records the answers.
 func (c *AsyncClient) surveyNodes(ctx context.Context, nodes []*clusterpb.Node, answers map[uint32]*pb.SyncCounterList) {
 	var calls sync.WaitGroup
 	responses := make([]*pb.SyncCounterList, len(nodes))
 	for index, node := range nodes {
-		if answers[node.Id] == nil {
+		if answer := answers[node.Id]; answer == nil || answer.LacksDrive {
 			calls.Go(func() {
-				if response, err := c.exchangeCounters(ctx, node.Id, nil); err == nil {
+				switch response, err := c.exchangeCounters(ctx, node.Id, nil); {
+				case err == nil:
 					responses[index] = response
+				case errors.Is(err, rpc.ErrUnknownMethod): // The node runs an earlier release, or is starting.
+					responses[index] = &pb.SyncCounterList{LacksDrive: true, LacksMostDrives: true}
 				}
 			})
 		}

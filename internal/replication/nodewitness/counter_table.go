@@ -15,7 +15,7 @@ import (
 const (
 	// maxCounterSetCount bounds the runs of which a node keeps a set. The run that was silent longest is evicted.
 	maxCounterSetCount = 1024
-	// driveTimeout after the first request for a store, a drive that has not returned its record counts as failed.
+	// driveTimeout after the start of a load, a drive that has not returned its record counts as failed.
 	driveTimeout = 5 * time.Second
 )
 
@@ -23,7 +23,10 @@ var counterMethod = rpc.NewMethod[pb.CounterRequest, pb.SyncCounterList](912, "w
 
 // DriveRecords keeps a small record for each store on the node's data drives. Its methods may block.
 type DriveRecords interface {
-	// ReadRecords calls visit, concurrently, with each drive's intact record of storeID, and whether its file is a copy.
+	// CountDrives includes the drives that are not mounted or have failed.
+	CountDrives() int
+	// ReadRecords calls visit, concurrently, for each drive that it can read: with its intact record of storeID or nil, and
+	// whether that file is a copy.
 	ReadRecords(storeID uint64, visit func(record []byte, isCopy bool))
 	// WriteRecord replaces the record of storeID on at least one working drive, if there is one.
 	WriteRecord(storeID uint64, record []byte)
@@ -47,14 +50,19 @@ type counterSetEntry struct {
 	recordNumber uint64
 }
 
-// storedCounters are those that the drives had of one store at its first request.
+// storedCounters are those that the drives had of one store.
 type storedCounters struct {
-	counters     []*pb.SyncCounter
+	counters []*pb.SyncCounter
+	// driveCount is the most drives that one load has read.
+	driveCount int
+	// loaded is closed at the end of the load in progress, and otherwise nil.
 	loaded       chan struct{}
 	loadDeadline time.Time
 	isWriting    bool
-	// isCopy is set from the reading of a copied file until the store publishes a counter.
+	// isCopy is set by the reading of a copied file. It counts until the store has published a counter.
 	isCopy bool
+	// publishedRunID is that of the last write, or 0. A load skips the records of that run, whose set is newer.
+	publishedRunID uint64
 }
 
 // NewCounterTable returns a table without counters in memory. drives is nil on a node without drives.
@@ -112,32 +120,50 @@ func (t *CounterTable) handleRequest(ctx context.Context, request *pb.CounterReq
 	return t.listCounters(request.StoreId), nil
 }
 
-// loadStoredCounters reads the drives once, and before the first write. Only the first request waits for a hung drive.
+// loadStoredCounters reads the drives before each answer and each write, until it has read them all: a drive can be mounted
+// after the node has started. Only the request that starts a load waits for a hung drive.
 func (t *CounterTable) loadStoredCounters(ctx context.Context, storeID uint64) (*storedCounters, error) {
 	t.mutex.Lock()
-	stored, isFound := t.stored[storeID]
-	if !isFound {
-		stored = &storedCounters{loaded: make(chan struct{}), loadDeadline: time.Now().Add(driveTimeout)}
+	stored := t.stored[storeID]
+	if stored == nil {
+		stored = &storedCounters{}
 		t.stored[storeID] = stored
 	}
-	t.mutex.Unlock()
-	if !isFound {
-		t.drives.ReadRecords(storeID, func(record []byte, isCopy bool) {
-			if counter := (&pb.SyncCounter{}); counter.UnmarshalVT(record) == nil {
-				t.mutex.Lock()
-				defer t.mutex.Unlock()
-				stored.counters, stored.isCopy = append(stored.counters, counter), stored.isCopy || isCopy
-			}
-		})
-		close(stored.loaded)
+	startsLoad := stored.loaded == nil && stored.driveCount < t.drives.CountDrives()
+	if startsLoad {
+		stored.loaded, stored.loadDeadline = make(chan struct{}), time.Now().Add(driveTimeout)
 	}
-	select {
-	case <-stored.loaded:
-	case <-time.After(time.Until(stored.loadDeadline)):
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	loaded, deadline := stored.loaded, stored.loadDeadline
+	t.mutex.Unlock()
+	if startsLoad {
+		t.readDrives(stored, storeID)
+		close(loaded)
+	} else if loaded != nil {
+		select {
+		case <-loaded:
+		case <-time.After(time.Until(deadline)):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 	return stored, nil
+}
+
+func (t *CounterTable) readDrives(stored *storedCounters, storeID uint64) {
+	driveCount := 0
+	t.drives.ReadRecords(storeID, func(record []byte, isCopy bool) {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		driveCount++
+		stored.driveCount = max(stored.driveCount, driveCount)
+		counter := &pb.SyncCounter{}
+		if record != nil && counter.UnmarshalVT(record) == nil && counter.RunId != stored.publishedRunID && !slices.ContainsFunc(stored.counters, counter.EqualVT) {
+			stored.counters, stored.isCopy = append(stored.counters, counter), stored.isCopy || isCopy
+		}
+	})
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	stored.loaded = nil
 }
 
 // writeCounter does nothing while an earlier write of the store is in progress, so a hung drive holds one request.
@@ -145,7 +171,7 @@ func (t *CounterTable) writeCounter(stored *storedCounters, counter *pb.SyncCoun
 	setWriting := func(isWriting bool) (wasWriting bool) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		wasWriting, stored.isWriting, stored.isCopy = stored.isWriting, isWriting, false
+		wasWriting, stored.isWriting, stored.publishedRunID = stored.isWriting, isWriting, counter.RunId
 		return wasWriting
 	}
 	if record, err := counter.MarshalVT(); err == nil && !setWriting(true) {
@@ -156,16 +182,19 @@ func (t *CounterTable) writeCounter(stored *storedCounters, counter *pb.SyncCoun
 
 func (t *CounterTable) listCounters(storeID uint64) *pb.SyncCounterList {
 	var counters []*pb.SyncCounter
-	var isCopy bool
+	response := &pb.SyncCounterList{}
 	t.mutex.Lock()
 	if stored := t.stored[storeID]; stored != nil {
-		counters, isCopy = slices.Clone(stored.counters), stored.isCopy
+		counters, response.IsCopy = slices.Clone(stored.counters), stored.isCopy && stored.publishedRunID == 0
+		response.LacksDrive = stored.driveCount < t.drives.CountDrives()
+		response.LacksMostDrives = response.LacksDrive && 2*stored.driveCount <= t.drives.CountDrives()
 	}
 	t.mutex.Unlock()
 	for _, list := range t.decodeSets() {
 		counters = append(counters, slices.DeleteFunc(list.Counters, func(counter *pb.SyncCounter) bool { return counter.StoreId != storeID })...)
 	}
-	return &pb.SyncCounterList{Counters: compactCounters(counters), IsCopy: isCopy}
+	response.Counters = compactCounters(counters)
+	return response
 }
 
 func (t *CounterTable) decodeSets() (lists []*pb.SyncCounterList) {

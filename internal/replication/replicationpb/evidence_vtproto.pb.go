@@ -292,6 +292,8 @@ func (m *SyncCounterList) CloneVT() *SyncCounterList {
 	}
 	r := new(SyncCounterList)
 	r.IsCopy = m.IsCopy
+	r.LacksDrive = m.LacksDrive
+	r.LacksMostDrives = m.LacksMostDrives
 	if rhs := m.Counters; rhs != nil {
 		tmpContainer := make([]*SyncCounter, len(rhs))
 		for k, v := range rhs {
@@ -788,6 +790,12 @@ func (this *SyncCounterList) EqualVT(that *SyncCounterList) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.LacksDrive != that.LacksDrive {
+		return false
+	}
+	if this.LacksMostDrives != that.LacksMostDrives {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1616,6 +1624,26 @@ func (m *SyncCounterList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksMostDrives {
+		i--
+		if m.LacksMostDrives {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.LacksDrive {
+		i--
+		if m.LacksDrive {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.NodeIds) > 0 {
 		for iNdEx := len(m.NodeIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 4
@@ -2096,6 +2124,12 @@ func (m *SyncCounterList) SizeVT() (n int) {
 	}
 	if len(m.NodeIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.NodeIds)*4)) + len(m.NodeIds)*4
+	}
+	if m.LacksDrive {
+		n += 2
+	}
+	if m.LacksMostDrives {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3851,6 +3885,46 @@ func (m *SyncCounterList) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field NodeIds", wireType)
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksDrive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksDrive = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksMostDrives", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksMostDrives = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,16 +2,20 @@ package replicas
 
 import (
 	"fmt"
+	"io/fs"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/node"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/test/correctness/fixture"
 )
@@ -30,10 +34,16 @@ type dedicatedCluster struct {
 }
 
 func runWithDedicatedNodes(t *testing.T, test func(t *testing.T, c dedicatedCluster)) {
+	runWithDedicatedEnvironment(t, nil, test)
+}
+
+func runWithDedicatedEnvironment(t *testing.T, modifyEnvironment func(int, *node.Environment), test func(t *testing.T, c dedicatedCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		metadata, storage := []config.Role{config.RoleIndex, config.RoleControl}, []config.Role{config.RoleStorage}
-		f := fixture.NewWithRoles(t, metadata, metadata, metadata, storage, storage, storage, fixture.GatewayRole)
+		options := fixture.MakeOptionsWithRoles(metadata, metadata, metadata, storage, storage, storage, fixture.GatewayRole)
+		options.ModifyEnvironment = modifyEnvironment
+		f := fixture.New(t, options)
 		nodes := f.ListNodes()
 		c := dedicatedCluster{f, nodes[:firstStorageIndex:firstStorageIndex], nodes[firstStorageIndex:firstGatewayIndex:firstGatewayIndex], nodes[firstGatewayIndex:]}
 		c.PutObjects(firstGatewayIndex, "before", 1)
@@ -237,7 +247,7 @@ func TestOriginalDirectoriesServeAfterARefusedRestore(t *testing.T) {
 	})
 }
 
-// The copies hold the first acceptance. The run that accepted the second loss does not descend from it.
+// The copies hold the first acceptance. In the end, the witnesses have only a run that follows the second.
 func TestRestoreFromBetweenTwoAcceptedLossesIsDetected(t *testing.T) {
 	runWithDedicatedNodes(t, func(_ *testing.T, c dedicatedCluster) {
 		restoreAndRestart := func(copies map[int]testcluster.Disks) {
@@ -246,27 +256,91 @@ func TestRestoreFromBetweenTwoAcceptedLossesIsDetected(t *testing.T) {
 			c.Start(c.ListNodes()...)
 			time.Sleep(5 * time.Second)
 		}
-		acceptLoss := func(copies map[int]testcluster.Disks, prefix string) []string {
-			restoreAndRestart(copies)
+		var copies map[int]testcluster.Disks
+		for range 2 {
+			copies = c.CopyNodeDisks(c.metadata...)
+			acceptedCopies := c.CopyNodeDisks(c.metadata...)
+			time.Sleep(publicationDelay)
+			restoreAndRestart(acceptedCopies)
 			c.AcceptDataLoss(c.metadata...)
 			c.WaitUntilReady()
-			keys := c.PutObjects(firstGatewayIndex, prefix, 1)
-			time.Sleep(publicationDelay)
-			return keys
 		}
-		firstCopies, secondCopies := c.CopyNodeDisks(c.metadata...), c.CopyNodeDisks(c.metadata...)
+		c.Crash(c.ListNodes()...)
+		c.EraseWitnessFiles(c.storage...) // Publications would overwrite those of all drives within minutes.
+		restoreAndRestart(nil)
 		time.Sleep(publicationDelay)
-		firstKeys := acceptLoss(firstCopies, "first")
-		copies := c.CopyNodeDisks(c.metadata...)
-		keys := acceptLoss(secondCopies, "second")
 		restoreAndRestart(copies)
-		c.requireRefusal(firstGatewayIndex, keys[0])
-		for _, directory := range []string{node.ControlStoreDirectory, node.IndexStoreDirectory} {
-			if !c.FindHost(c.metadata[0], directory).IsRolledBack() {
-				c.T.Fatalf("the restored %s store is not rolled back, although its witnesses have later counters", directory)
-			}
+		c.requireRolledBackStores()
+	})
+}
+
+// setDrivesMounted hides or shows all files of the drives of nodeIndexes.
+func (c dedicatedCluster) setDrivesMounted(isMounted bool, nodeIndexes ...int) {
+	for _, nodeIndex := range nodeIndexes {
+		for _, drive := range c.Disks(nodeIndex).Drives {
+			drive.InjectErrors(func(drivefs.Operation, string) error {
+				if isMounted {
+					return nil
+				}
+				return fs.ErrNotExist
+			})
 		}
-		c.AcceptDataLoss(c.metadata...)
-		c.waitUntilReadable(firstKeys)
+	}
+}
+
+func (c dedicatedCluster) requireRolledBackStores() {
+	c.T.Helper()
+	for _, directory := range []string{node.ControlStoreDirectory, node.IndexStoreDirectory} {
+		if !c.FindHost(c.metadata[0], directory).IsRolledBack() {
+			c.T.Fatalf("the restored %s store is not rolled back, although its witnesses have later counters", directory)
+		}
+	}
+}
+
+func TestWitnessesWithoutTheirDrivesProveNoStore(t *testing.T) {
+	runWithDedicatedNodes(t, func(_ *testing.T, c dedicatedCluster) {
+		copies := c.CopyNodeDisks(c.metadata...)
+		keys := c.PutObjects(firstGatewayIndex, "after", 1)
+		time.Sleep(publicationDelay)
+		restartWithLateDrives := func(copies map[int]testcluster.Disks) {
+			c.Crash(c.ListNodes()...)
+			c.restoreDisks(copies)
+			c.setDrivesMounted(false, c.storage...)
+			c.Start(c.ListNodes()...)
+			time.Sleep(8 * time.Second)
+			c.setDrivesMounted(true, c.storage...)
+			time.Sleep(publicationDelay)
+		}
+		restartWithLateDrives(nil)
+		c.waitUntilReadable(keys)
+		restartWithLateDrives(copies)
+		c.requireRefusal(firstGatewayIndex, keys[0])
+		c.requireRolledBackStores()
+	})
+}
+
+// The copies name no witness, and their map has a cluster version without any.
+func TestRestoreFromBeforeAnUpgradeDeniesNoObject(t *testing.T) {
+	var isUpgraded atomic.Bool
+	setVersions := func(_ int, environment *node.Environment) {
+		if !isUpgraded.Load() {
+			environment.Versions = release.Range{Oldest: release.Baseline, Newest: release.AsyncWitnesses - 1}
+		}
+	}
+	runWithDedicatedEnvironment(t, setVersions, func(_ *testing.T, c dedicatedCluster) {
+		copies := c.CopyNodeDisks(c.metadata...)
+		isUpgraded.Store(true)
+		c.Crash(c.ListNodes()...)
+		c.Start(c.ListNodes()...)
+		c.WaitUntilReady()
+		keys := c.PutObjects(firstGatewayIndex, "after", 1)
+		time.Sleep(2 * publicationDelay)
+		c.Crash(c.ListNodes()...)
+		c.restoreDisks(copies)
+		c.Start(c.metadata...)
+		time.Sleep(20 * time.Second)
+		c.Start(c.ListNodes()...)
+		c.requireRefusal(firstGatewayIndex, keys[0])
+		c.requireRolledBackStores()
 	})
 }
