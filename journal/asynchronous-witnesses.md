@@ -44,7 +44,6 @@ In each pair, every node that answers has the same memory and the same files in 
 
 Synced records in two sites before each acknowledgment would separate the third pair, at the price of a second round trip between sites for every write.
 
-One case is only narrowed. A majority that resumes from snapshots of its memory does not restart, so it surveys nobody. It is contradicted when a publication returns a higher count of its own run, and serves until then, although a gateway may know better.
-It goes unnoticed if its counts overtake those first. Closing that needs a comparison on every new connection, before its first request. That was not built, and no test resumes a real virtual machine. `TestResumedVotersServeNoReadBeforeTheirNextPublication` is expected to fail.
+A majority that resumes from snapshots of its memory does not restart, so it surveys nobody. It [compares the counters of each client](bug-resumed-voters-serve-old-rows.md) instead.
 
-Any node that a store asks can now stop its groups by inventing a counter, but cannot make a majority discard its rows.
+Any node can now stop its groups by inventing a counter, but cannot make a majority discard its rows.
