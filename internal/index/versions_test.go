@@ -255,7 +255,7 @@ func TestRangeOfDeleteMarkersHasASplitKey(t *testing.T) {
 		f.expectSuccess(err)
 		defer view.Close()
 		for targetBytes, expected := range map[uint64]string{0: "b", 2: "c"} {
-			key, err := rangestate.FindKeyAtSize(view, targetBytes, func(key []byte) (uint64, error) {
+			key, err := rangestate.FindKeyAtSize(view, targetBytes, 0, func(key []byte) (uint64, error) {
 				return uint64(slices.Index(names, string(indexkey.Name(key)))), nil
 			})
 			f.expectSuccess(err)

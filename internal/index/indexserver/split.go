@@ -196,7 +196,7 @@ func (s *Server) findKeysBySize(descriptor *replication.Descriptor, size, rangeC
 	defer view.Close()
 	var keys [][]byte
 	for i := uint64(1); i < rangeCount; i++ {
-		key, err := rangestate.FindKeyAtSize(view, size*i/rangeCount, func(key []byte) (uint64, error) {
+		key, err := rangestate.FindKeyAtSize(view, size*i/rangeCount, size/rangeCount/splitpolicy.ShiftDivisor, func(key []byte) (uint64, error) {
 			return s.host.EstimateDiskUsage(&replication.Descriptor{StartKey: descriptor.StartKey, EndKey: key})
 		})
 		if key == nil || err != nil {

@@ -11,12 +11,10 @@ import (
 // maxBisectionSteps is ample: every step moves a bound to an existing key.
 const maxBisectionSteps = 64
 
-// A shorter split key may miss the target by one part in sizeToleranceDivisor.
-const sizeToleranceDivisor = 256
-
 // FindKeyAtSize returns a prefix of the key of an object, a history or an upload, above the first of its kind, below which
-// the range has about targetBytes, or nil. estimateBytesBelow returns the size of the range below a key.
-func FindKeyAtSize(view View, targetBytes uint64, estimateBytesBelow func(key []byte) (uint64, error)) ([]byte, error) {
+// the range has about targetBytes, or nil. A shorter prefix may miss that by toleranceBytes. estimateBytesBelow returns the
+// size of the range below a key.
+func FindKeyAtSize(view View, targetBytes, toleranceBytes uint64, estimateBytesBelow func(key []byte) (uint64, error)) ([]byte, error) {
 	keys := GetSpan(view.Descriptor())
 	var bestKey []byte
 	var bestDistance uint64
@@ -25,7 +23,7 @@ func FindKeyAtSize(view View, targetBytes uint64, estimateBytesBelow func(key []
 		{makeHistorySpan(keys), makeHistoryPrefix, parseTerminatedKey},
 		{makeUploadSpan(keys), makeUploadsPrefix, parseTerminatedKey},
 	} {
-		key, err := rows.bisectBySize(view, targetBytes, estimateBytesBelow)
+		key, err := rows.bisectBySize(view, targetBytes, toleranceBytes, estimateBytesBelow)
 		if err != nil {
 			return nil, err
 		}
@@ -50,7 +48,7 @@ type keyedRows struct {
 	makeRowKey, parseKey func([]byte) []byte
 }
 
-func (r keyedRows) bisectBySize(view View, targetBytes uint64, estimateBytesBelow func(key []byte) (uint64, error)) ([]byte, error) {
+func (r keyedRows) bisectBySize(view View, targetBytes, toleranceBytes uint64, estimateBytesBelow func(key []byte) (uint64, error)) ([]byte, error) {
 	iterator, err := view.NewIterator(r.span)
 	if err != nil {
 		return nil, err
@@ -88,7 +86,7 @@ func (r keyedRows) bisectBySize(view View, targetBytes uint64, estimateBytesBelo
 	if err := iterator.Error(); err != nil {
 		return nil, err
 	}
-	return shortenSplitKey(low, firstKey, targetBytes/sizeToleranceDivisor, estimateBytesBelow)
+	return shortenSplitKey(low, firstKey, toleranceBytes, estimateBytesBelow)
 }
 
 // findMidpoint returns a key above low and at most high, treating both as binary fractions.

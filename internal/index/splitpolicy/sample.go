@@ -8,6 +8,14 @@ import (
 	"github.com/tristore/tristore/internal/index/indexkey"
 )
 
+const (
+	// ShiftDivisor lets a boundary move by one part in this many of a child, so that it lies between two
+	// directories, such as accounts, and does not contain the name of one.
+	ShiftDivisor = 8
+	// A boundary moves only to save more than maxExcessBoundaryBytes, so random keys are still divided evenly.
+	maxExcessBoundaryBytes = 2
+)
+
 // sample is keys in ascending order, with repetitions.
 type sample [][]byte
 
@@ -20,14 +28,15 @@ func (s sample) chooseQuantiles(rangeCount int) [][]byte {
 		if i > 1 && bytes.Equal(key, s[(i-1)*len(s)/rangeCount]) {
 			key = indexkey.Successor(key)
 		}
-		boundaries = append(boundaries, bytes.Clone(s.shortenBoundary(key)))
+		boundaries = append(boundaries, bytes.Clone(s.shortenBoundary(key, len(s)/rangeCount/ShiftDivisor)))
 	}
+	slices.SortFunc(boundaries, bytes.Compare)
 	return slices.CompactFunc(boundaries, bytes.Equal)
 }
 
-// shortenBoundary returns the shortest prefix of a key that divides s as boundary does. A boundary outlives the
-// erasure of the object from which it was taken, so it should reveal little of its key.
-func (s sample) shortenBoundary(boundary []byte) []byte {
+// shortenBoundary returns a short prefix of a key that divides s as boundary does, within maxShift keys. A boundary outlives
+// the erasure of the object from which it was taken, so it should reveal little of its key.
+func (s sample) shortenBoundary(boundary []byte, maxShift int) []byte {
 	index, _ := slices.BinarySearchFunc(s, boundary, bytes.Compare)
 	switch index {
 	case 0: // It divides nothing, so it moves behind the first key.
@@ -38,6 +47,20 @@ func (s sample) shortenBoundary(boundary []byte) []byte {
 	if index == 0 || index == len(s) {
 		return boundary // All keys are equal.
 	}
+	separators := [][]byte{s.findSeparator(index)} // The nearest is first.
+	for shift := 1; shift <= maxShift; shift++ {
+		for _, other := range []int{index - shift, index + shift} {
+			if other > 0 && other < len(s) && !bytes.Equal(s[other-1], s[other]) {
+				separators = append(separators, s.findSeparator(other))
+			}
+		}
+	}
+	maxLength := len(slices.MinFunc(separators, func(a, b []byte) int { return len(a) - len(b) })) + maxExcessBoundaryBytes
+	return separators[slices.IndexFunc(separators, func(separator []byte) bool { return len(separator) <= maxLength })]
+}
+
+// findSeparator returns the shortest prefix of s[index] that is above the previous key, which is different.
+func (s sample) findSeparator(index int) []byte {
 	length := min(indexkey.BucketIDSize, len(s[index]))
 	for bytes.Compare(s[index][:length], s[index-1]) <= 0 {
 		length++
