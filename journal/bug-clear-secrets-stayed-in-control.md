@@ -15,7 +15,7 @@ Encrypting a secret writes a new row. The Raft log and Pebble's older files keep
 ## Fix
 
 Once its replica has only encrypted secrets, each control store truncates its log and compacts its files, with the purge of the index. It records that, so a node that was down purges after its return, and none purges twice.
-A cluster that was created with its key skips it. Purging control in every erasure cycle was not built: nothing else in those files needs it, and each purge sends a snapshot to the voters that were down.
+A cluster that was created with its key skips it. The [erasure of bucket names](bug-erased-names-remain.md) later added a purge in every cycle.
 
 ## Test
 

@@ -34,3 +34,4 @@ The map can have 11,000 buckets and 35.2 MiB of them. That leaves 8.8 instead of
 ## Tests
 
 `TestOneOwnerCannotTakeAllBuckets`, `TestOneOwnerCannotTakeAllBytesOfConfigurations` and `TestOneOwnerCannotTakeTheWholeBucketBudget` fail without the reserve.
+On nine processes, an owner with 10,000 buckets was refused, and a second owner then created 100 and was refused the next.

@@ -37,3 +37,4 @@ One more range for about every 1,000 configured or deleted buckets. The marker o
 
 `TestSplitCopiesNoStateOfOtherBuckets`, `TestComparisonDropsTheStateOfOtherBucketsThatAnEarlierReleaseCopied`, `TestRangeWithManyBucketsSplitsBetweenThem` and `TestSplitRemovesTheOutboxHintOfAnotherBucket`.
 On nine processes with three cores, the run with 1,200 buckets took 24 KB for each range, and its slowest PUT 0.19 s.
+With 10,000 versioned and 10,000 deleted buckets, the index had 18 ranges. 378 further splits took 10 KB each, and the slowest PUT 0.41 s. Ten times as many deleted buckets were not measured.

@@ -32,6 +32,10 @@ func (s *Service) startErasure(ctx context.Context, _ adminapi.Empty) (adminapi.
 	if _, err := s.Control.WaitForTime(ctx); err != nil {
 		return adminapi.Empty{}, err
 	}
+	// The drop writes the names to the change log once more, so it precedes the time of the request.
+	if err := s.changeMap(ctx, planBucketDrop); err != nil {
+		return adminapi.Empty{}, err
+	}
 	return adminapi.Empty{}, s.changeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
 		if err := checkErasurePeriod(m); err != nil {
 			return nil, err
@@ -43,6 +47,16 @@ func (s *Service) startErasure(ctx context.Context, _ adminapi.Empty) (adminapi.
 		header.CheckpointRequestedMs = header.ErasureRequestedMs
 		return &clusterpb.MapUpdate{Header: header}, nil
 	})
+}
+
+// planBucketDrop returns nil if m has no deleted bucket.
+func planBucketDrop(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+	header := m.Header.CloneVT()
+	keptKeys := m.DropDeletedBuckets(header, m.Version)
+	if header.TombstoneFloor == m.Header.TombstoneFloor {
+		return nil, nil
+	}
+	return &clusterpb.MapUpdate{Header: header, AccessKeys: keptKeys}, nil
 }
 
 func (s *Service) getErasure(ctx context.Context, _ adminapi.Empty) (adminapi.Erasure, error) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // retainedTombstoneCount is the number of deleted buckets and revoked keys that stay in the map, so
@@ -30,6 +31,36 @@ func (m *Map) ChooseTombstoneFloor() uint64 {
 	}
 	slices.Sort(versions)
 	return versions[len(versions)-retainedTombstoneCount-1]
+}
+
+// bucketDropsPerErasureCycle leaves most of the slack of erasure_period to the purges that follow a drop.
+const bucketDropsPerErasureCycle = 32
+
+// IsBucketDropDue reports whether control drops the deleted buckets when it begins epoch.
+func (m *Map) IsBucketDropDue(epoch uint64) bool {
+	epochCount := ComputeErasureCycleMs(m.Settings()) / bucketDropsPerErasureCycle / max(m.Settings().EpochIntervalMs, 1)
+	return m.HasErasurePeriod() && epoch%uint64(max(epochCount, 1)) == 0
+}
+
+// DropDeletedBuckets raises the tombstone floor of header above the buckets that were deleted up to lastVersion, so that an erasure
+// reaches their names. Undelete finds them in the recovery points. It returns the revoked keys that the same change must rewrite
+// to keep them.
+func (m *Map) DropDeletedBuckets(header *clusterpb.Header, lastVersion uint64) (keptKeys []*clusterpb.AccessKey) {
+	if !m.Supports(release.ControlErasure) {
+		return nil
+	}
+	previousFloor := header.TombstoneFloor
+	for _, bucket := range m.Buckets {
+		if isBucketDeleted(bucket) && bucket.ModifiedVersion <= lastVersion {
+			header.TombstoneFloor = max(header.TombstoneFloor, bucket.ModifiedVersion)
+		}
+	}
+	for _, key := range m.AccessKeys {
+		if key.Revoked && key.ModifiedVersion > previousFloor && key.ModifiedVersion <= header.TombstoneFloor {
+			keptKeys = append(keptKeys, key.CloneVT())
+		}
+	}
+	return keptKeys
 }
 
 func isBucketDeleted(bucket *clusterpb.Bucket) bool { return bucket.State == clusterpb.Bucket_DELETED }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -77,6 +78,9 @@ func (s *Snapshot) listErasureLocations() (locations []erasureLocation) {
 		}
 		if node.Roles.GetIndex() && node.State != clusterpb.Node_REMOVED {
 			addLocations(node, 0, node.Name, clusterpb.ErasureReport_INDEX_STORE, clusterpb.ErasureReport_SET_ASIDE_STORES)
+		}
+		if node.Roles.GetControl() && node.State != clusterpb.Node_REMOVED && s.Supports(release.ControlErasure) {
+			addLocations(node, 0, node.Name, clusterpb.ErasureReport_CONTROL_STORE)
 		}
 	}
 	return locations

@@ -175,6 +175,9 @@ func (n *Node) start() (err error) {
 	if n.self.HasRole(config.RoleIndex) {
 		n.startPurges(recoveryService.RemoveScratchDirectory)
 	}
+	if n.self.HasRole(config.RoleControl) {
+		n.startControlPurges()
+	}
 	n.Control.SetReporter(n.buildReport)
 	if n.self.AdminAddress == "" {
 		return nil

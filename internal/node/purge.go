@@ -18,3 +18,15 @@ func (n *Node) startPurges(removeScratchDirectory func() error) {
 		RemoveScratchDirectory: removeScratchDirectory,
 	}).Close)
 }
+
+func (n *Node) startControlPurges() {
+	findHost := func() *replication.Host {
+		if server := n.ControlServer(); server != nil {
+			return server.Host()
+		}
+		return nil
+	}
+	n.addCloser(purge.Start(purge.Config{
+		Source: n.Control, Clock: n.Control, IsControlStore: true, FindHost: findHost, Reports: &n.erasureReports, Logger: n.logger,
+	}).Close)
+}

@@ -58,7 +58,7 @@ func (u *undeletion) readArchivedBuckets(ctx context.Context, clusterMap *cluste
 			update := &clusterpb.MapUpdate{}
 			err := update.UnmarshalVT(row.value)
 			for _, bucket := range update.Buckets {
-				if bucket.Name == u.request.Bucket {
+				if bucket.Name == u.request.Bucket || bucket.FormerName == u.request.Bucket {
 					buckets[bucket.Id] = bucket
 				}
 			}

@@ -103,6 +103,9 @@ const OwnerReserves = Release060
 // OwnBucketRows adds the flags of a split and of a checksum request that drop the group-local rows of other ranges' buckets.
 const OwnBucketRows = Release060
 
+// ControlErasure adds the erasure reports of control's stores, the early drop of deleted buckets, and stored results without details.
+const ControlErasure = Release060
+
 // LoggedTimeEpochs adds the time epoch and the time of the write to change sets and manifests.
 const LoggedTimeEpochs = Release060
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -40,6 +41,22 @@ func (h *Host) Purge(ctx context.Context, commitIndexes map[uint64]uint64) error
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// PurgeSecretsOnce is Purge, unless it has succeeded on this store before.
+func (h *Host) PurgeSecretsOnce(ctx context.Context, commitIndexes map[uint64]uint64) (isPurged bool, err error) {
+	key := []byte{logstore.PrefixStore, logstore.KindSecretPurge}
+	if err := h.store.Use(func() error { return h.store.ReadMessage(key, &rpc.Empty{}) }); !errors.Is(err, pebble.ErrNotFound) {
+		return false, err
+	}
+	if err := h.Purge(ctx, commitIndexes); err != nil {
+		return false, err
+	}
+	return true, h.store.Use(func() error {
+		batch := h.store.NewBatch(nil)
+		batch.Set(key, nil)
+		return h.store.Commit(batch, pebble.Sync)
+	})
 }
 
 // truncateLogs returns a channel that is closed once the store has the truncations.

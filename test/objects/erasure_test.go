@@ -52,6 +52,13 @@ func (f *fixture) putErasedAndKeptObjects() (keptContent []byte) {
 	return keptContent
 }
 
+// createAndDeleteErasedBucket writes erasedText as the name of a bucket.
+func (f *fixture) createAndDeleteErasedBucket() {
+	bucket, err := f.Node(0).Control.CreateBucket(f.t.Context(), erasedText, "root")
+	requireError(f.t, err, nil)
+	requireError(f.t, f.Node(0).Control.MarkBucketDeleted(f.t.Context(), bucket.Id), nil)
+}
+
 func (f *fixture) findErasedText() (paths []string) {
 	for _, text := range append(f.erasedWrappedKeys, erasedText) {
 		paths = append(paths, f.findText(text)...)
@@ -135,6 +142,7 @@ func TestDeletedObjectIsErasedWithinThePeriodWithoutGarbageHint(t *testing.T) {
 		if len(f.findErasedText()) == 0 {
 			t.Fatal("no file has the object just after its deletion")
 		}
+		f.createAndDeleteErasedBucket()
 		for range 29 {
 			time.Sleep(5 * time.Second)
 			if f.isErasureOverdue() {
@@ -160,6 +168,7 @@ func TestShortestAcceptedErasurePeriodIsMet(t *testing.T) {
 				}
 				keptContent := f.putErasedAndKeptObjects()
 				f.deleteObject(erasedKey)
+				f.createAndDeleteErasedBucket()
 				time.Sleep(period)
 				f.requireErased(keptContent)
 			}, append(settings, "erasure_period="+period.String())...)

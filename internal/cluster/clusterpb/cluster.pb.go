@@ -483,6 +483,7 @@ const (
 	ErasureReport_MOVED_FILES      ErasureReport_Kind = 3 // The node's shard files whose slots belong to other drives.
 	ErasureReport_INDEX_STORE      ErasureReport_Kind = 4
 	ErasureReport_SET_ASIDE_STORES ErasureReport_Kind = 5
+	ErasureReport_CONTROL_STORE    ErasureReport_Kind = 6   // Needs release.ControlErasure.
 	ErasureReport_FEEDS            ErasureReport_Kind = 150 // The segments and outboxes of all buckets, until their deletion. Needs release.Feeds.
 )
 
@@ -495,6 +496,7 @@ var (
 		3:   "MOVED_FILES",
 		4:   "INDEX_STORE",
 		5:   "SET_ASIDE_STORES",
+		6:   "CONTROL_STORE",
 		150: "FEEDS",
 	}
 	ErasureReport_Kind_value = map[string]int32{
@@ -504,6 +506,7 @@ var (
 		"MOVED_FILES":      3,
 		"INDEX_STORE":      4,
 		"SET_ASIDE_STORES": 5,
+		"CONTROL_STORE":    6,
 		"FEEDS":            150,
 	}
 )
@@ -6184,7 +6187,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\rchecksum_seed\x18\a \x01(\aR\fchecksumSeed\"@\n" +
 	"\vExtentBytes\x12\x1b\n" +
 	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\x88\x03\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\x9c\x03\n" +
 	"\rErasureReport\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.tristore.cluster.ErasureReport.KindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12(\n" +
@@ -6195,14 +6198,15 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\vmap_version\x189 \x01(\x04R\n" +
 	"mapVersion\x12\x1e\n" +
 	"\n" +
-	"created_ms\x18\xbe\x01 \x01(\x03R\tcreatedMs\"~\n" +
+	"created_ms\x18\xbe\x01 \x01(\x03R\tcreatedMs\"\x91\x01\n" +
 	"\x04Kind\x12\v\n" +
 	"\aEXTENTS\x10\x00\x12\x14\n" +
 	"\x10RECOVERY_EXTENTS\x10\x01\x12\x0f\n" +
 	"\vSTRAY_FILES\x10\x02\x12\x0f\n" +
 	"\vMOVED_FILES\x10\x03\x12\x0f\n" +
 	"\vINDEX_STORE\x10\x04\x12\x14\n" +
-	"\x10SET_ASIDE_STORES\x10\x05\x12\n" +
+	"\x10SET_ASIDE_STORES\x10\x05\x12\x11\n" +
+	"\rCONTROL_STORE\x10\x06\x12\n" +
 	"\n" +
 	"\x05FEEDS\x10\x96\x01\"\xb1\x01\n" +
 	"\fClockHistory\x12\x1d\n" +

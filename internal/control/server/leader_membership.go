@@ -35,12 +35,17 @@ func (l *leader) runMembership(ctx context.Context) {
 			header.ForkVersion = observation.Map.Version + 1
 			header.CheckpointRequestedMs = max(observation.NowMs, cluster.DiscardFutureTime(header.CheckpointRequestedMs, observation.NowMs))
 		}
+		var keptKeys []*clusterpb.AccessKey
 		if time.Since(epochStart) >= cluster.Duration(current.Settings.EpochIntervalMs) {
 			l.advanceEpoch(header)
 			header.TombstoneFloor = observation.Map.ChooseTombstoneFloor()
+			// The nodes have had time to learn of the deletions before the previous header, so they need no complete update.
+			if observation.Map.IsBucketDropDue(header.Epoch) {
+				keptKeys = observation.Map.DropDeletedBuckets(header, current.ModifiedVersion)
+			}
 		}
 		change := &clusterpb.MapUpdate{
-			Nodes: schedule.PlanNodes(observation), Drives: schedule.PlanDrives(observation), Cells: schedule.PlanCells(observation),
+			Nodes: schedule.PlanNodes(observation), Drives: schedule.PlanDrives(observation), Cells: schedule.PlanCells(observation), AccessKeys: keptKeys,
 		}
 		if header.Epoch != current.Epoch {
 			change.Nodes = schedule.RecordDownEpoch(observation.Map, change.Nodes, header.Epoch)

@@ -7,7 +7,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/replication"
-	"github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -27,7 +26,10 @@ func (s *Server) runSecretPurge(ctx context.Context, host *replication.Host) {
 			return
 		}
 		if wasEncrypted && !m.AreDeletionsSuspended() {
-			err := s.purgeOnce(ctx, host, status.AppliedIndex)
+			isPurged, err := host.PurgeSecretsOnce(ctx, map[uint64]uint64{control.GroupID: status.AppliedIndex})
+			if isPurged {
+				s.logger.Info("purged unencrypted secrets from the control store")
+			}
 			if err == nil {
 				return
 			}
@@ -39,16 +41,4 @@ func (s *Server) runSecretPurge(ctx context.Context, host *replication.Host) {
 
 func areSecretsEncrypted(m *cluster.Map) bool {
 	return m.MasterKey != nil && len(listUnencryptedAccessKeys(m)) == 0
-}
-
-func (s *Server) purgeOnce(ctx context.Context, host *replication.Host, appliedIndex uint64) error {
-	if times, err := host.ReadErasureTimes(); err != nil || times.ErasedBeforeMs != 0 {
-		return err
-	}
-	startTime := s.config.Client.Now()
-	if err := host.Purge(ctx, map[uint64]uint64{control.GroupID: appliedIndex}); err != nil {
-		return err
-	}
-	s.logger.Info("purged unencrypted secrets from the control store")
-	return host.WriteErasureTimes(&replicationpb.ErasureTimes{ErasedBeforeMs: startTime.UnixMilli()})
 }

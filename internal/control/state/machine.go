@@ -118,6 +118,13 @@ func Load(reader Reader) (*Machine, error) {
 	return machine, nil
 }
 
+// ReadMapVersion returns the version of the map whose rows reader holds.
+func ReadMapVersion(reader Reader) (uint64, error) {
+	counters := &controlpb.Counters{}
+	_, err := readRow(reader, []byte{prefixCounters}, counters)
+	return counters.MapVersion, err
+}
+
 // Map returns the cluster map. It is at least as new as any view opened before the call.
 func (m *Machine) Map() *cluster.Map {
 	m.mutex.Lock()
@@ -232,6 +239,10 @@ func (m *Machine) storeResult(writer Writer, resultKey []byte, result *controlpb
 	}
 	m.counters.ResultCount++
 	writer.Set(orderKey, resultKey)
+	if result.Detail != "" && m.workingMap.StoredVersion() >= release.ControlErasure { // See dropStoredDetails.
+		result = result.CloneVT()
+		result.Detail = ""
+	}
 	return writeRow(writer, resultKey, result)
 }
 

@@ -66,6 +66,11 @@ func (m *Machine) changeMap(writer Writer, change *clusterpb.MapUpdate, nowMs in
 			}
 		}
 	}
+	if current.StoredVersion() < release.ControlErasure && release.Version(change.Header.GetClusterVersion()) >= release.ControlErasure {
+		if err := dropStoredDetails(writer); err != nil {
+			return nil, err
+		}
+	}
 	return result, m.storeMapChange(writer, change)
 }
 

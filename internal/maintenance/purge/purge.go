@@ -1,4 +1,5 @@
 // Package purge removes deleted objects from a node's index store, and deletes the stores that it has set aside.
+// It also removes the names of deleted buckets from a control store.
 //
 // Invariants:
 //  1. A store records a purge only if all its replicas had applied the commits that preceded its start.
@@ -31,6 +32,9 @@ const staggerDivisor = 4
 
 const startPollInterval = 500 * time.Millisecond
 
+// followerApplyDelay lets a follower apply what its leader has just reported.
+const followerApplyDelay = time.Second
+
 // Surveyor asks all index stores for their state.
 type Surveyor interface {
 	// ReadCommitIndexes returns, by range ID, indexes that include every commit before the call. It also returns the
@@ -45,7 +49,9 @@ type Config struct {
 	Source cluster.Source
 	Table  cluster.ExtentTable
 	Clock  maintenance.Clock
-	// FindHost returns the index store, or nil while it is not open.
+	// IsControlStore selects control's store, which needs neither Table, Surveyor nor RemoveScratchDirectory.
+	IsControlStore bool
+	// FindHost returns the store, or nil while it is not open.
 	FindHost func() *replication.Host
 	Surveyor Surveyor
 	Reports  *maintenance.ErasureReports
@@ -69,10 +75,29 @@ func Start(config Config) *worker.Group {
 	return workers
 }
 
+func (p purger) isEnabled() bool {
+	clusterMap := p.Source.Map()
+	return p.Clock.IsTimeKnown() && clusterMap.HasErasurePeriod() && (!p.IsControlStore || clusterMap.Supports(release.ControlErasure))
+}
+
+func (p purger) getStoreName() string {
+	if p.IsControlStore {
+		return "control"
+	}
+	return "index"
+}
+
+func (p purger) getReportKind() clusterpb.ErasureReport_Kind {
+	if p.IsControlStore {
+		return clusterpb.ErasureReport_CONTROL_STORE
+	}
+	return clusterpb.ErasureReport_INDEX_STORE
+}
+
 // startFirstPeriod does not wait for the first round, because only the process that has created a store knows that it is new.
 func (p purger) startFirstPeriod(ctx context.Context) {
 	for timing.Sleep(ctx, startPollInterval) {
-		if host := p.FindHost(); host != nil && p.Clock.IsTimeKnown() && p.Source.Map().HasErasurePeriod() {
+		if host := p.FindHost(); host != nil && p.isEnabled() {
 			if host.IsStoreNew() {
 				_, _ = p.loadTimes(host) // The first round repeats this, and reports a failure.
 			}
@@ -82,17 +107,21 @@ func (p purger) startFirstPeriod(ctx context.Context) {
 }
 
 func (p purger) runRound(ctx context.Context) {
-	if !p.Clock.IsTimeKnown() || !p.Source.Map().HasErasurePeriod() {
+	if !p.isEnabled() {
 		return
 	}
 	host := p.FindHost()
 	times, err := p.loadTimes(host)
 	if err != nil {
-		p.Reports.Publish(&clusterpb.ErasureReport{Kind: clusterpb.ErasureReport_INDEX_STORE, Detail: err.Error()})
-		p.Reports.Publish(&clusterpb.ErasureReport{Kind: clusterpb.ErasureReport_SET_ASIDE_STORES, Detail: err.Error()})
+		p.Reports.Publish(&clusterpb.ErasureReport{Kind: p.getReportKind(), Detail: err.Error()})
+		if !p.IsControlStore {
+			p.Reports.Publish(&clusterpb.ErasureReport{Kind: clusterpb.ErasureReport_SET_ASIDE_STORES, Detail: err.Error()})
+		}
 		return
 	}
-	p.Reports.Publish(p.eraseSetAsideStores(ctx, host, times.StartedMs))
+	if !p.IsControlStore {
+		p.Reports.Publish(p.eraseSetAsideStores(ctx, host, times.StartedMs))
+	}
 	detail := ""
 	if p.isPurgeDue(host.StoreID(), times) {
 		p.reportStore(times, "being purged")
@@ -124,7 +153,7 @@ func (p purger) loadTimes(host *replication.Host) (*replicationpb.ErasureTimes, 
 
 func (p purger) reportStore(times *replicationpb.ErasureTimes, detail string) {
 	report := &clusterpb.ErasureReport{
-		Kind: clusterpb.ErasureReport_INDEX_STORE, ErasedBeforeMs: times.ErasedBeforeMs, Detail: detail,
+		Kind: p.getReportKind(), ErasedBeforeMs: times.ErasedBeforeMs, Detail: detail,
 		DeadlineMs: cmp.Or(times.ErasedBeforeMs, times.StartedMs) + p.Source.Map().ComputeLocationErasurePeriodMs(),
 	}
 	if times.HasStartedEmpty {
@@ -134,6 +163,9 @@ func (p purger) reportStore(times *replicationpb.ErasureTimes, detail string) {
 }
 
 func (p purger) isPurgeDue(storeID uint64, times *replicationpb.ErasureTimes) bool {
+	if p.IsControlStore && times.ErasedBeforeMs == 0 && !times.HasStartedEmpty { // Earlier releases never purged it.
+		return true
+	}
 	clusterMap := p.Source.Map()
 	nowMs := p.Clock.Now().UnixMilli()
 	cycleMs := cluster.ComputeErasureCycleMs(clusterMap.Settings())
@@ -152,25 +184,39 @@ func (p purger) purgeStore(ctx context.Context, host *replication.Host, times *r
 	if clusterMap.AreDeletionsSuspended() {
 		return cluster.ErrDeletionsSuspended
 	}
-	if err := p.RemoveScratchDirectory(); err != nil {
+	var commitIndexes map[uint64]uint64
+	if p.IsControlStore {
+		commitIndexes, err = readControlIndexes(ctx, host, clusterMap.Version)
+	} else {
+		commitIndexes, err = p.prepareIndexPurge(ctx, clusterMap, start, times)
+	}
+	if err != nil {
 		return err
+	}
+	if err := host.Purge(ctx, commitIndexes); err != nil {
+		return err
+	}
+	p.Logger.Info("purged deleted rows from the "+p.getStoreName()+" store", "duration", p.Clock.Now().Sub(start))
+	times.ErasedBeforeMs = start.UnixMilli()
+	return host.WriteErasureTimes(times)
+}
+
+// prepareIndexPurge returns the commit indexes of the ranges.
+func (p purger) prepareIndexPurge(ctx context.Context, clusterMap *cluster.Map, start time.Time, times *replicationpb.ErasureTimes) (map[uint64]uint64, error) {
+	if err := p.RemoveScratchDirectory(); err != nil {
+		return nil, err
 	}
 	commitIndexes, recoveryLag, coversAllKeys := p.Surveyor.ReadCommitIndexes(ctx)
 	// A snapshot has the unarchived changes of its range, and can reach any store after this purge.
 	if requestedMs := clusterMap.Header.ErasureRequestedMs; requestedMs <= start.UnixMilli() {
 		if start.Add(-recoveryLag).UnixMilli() < requestedMs {
-			return errors.New("changes from before the request are not yet in the change log")
+			return nil, errors.New("changes from before the request are not yet in the change log")
 		}
 		if !coversAllKeys && times.ErasedBeforeMs < requestedMs {
-			return errors.New("for some index keys, no leader reported whether the change log has the changes from before the request")
+			return nil, errors.New("for some index keys, no leader reported whether the change log has the changes from before the request")
 		}
 	}
-	if err := host.Purge(ctx, commitIndexes); err != nil {
-		return err
-	}
-	p.Logger.Info("purged deleted rows from the index store", "duration", p.Clock.Now().Sub(start))
-	times.ErasedBeforeMs = start.UnixMilli()
-	return host.WriteErasureTimes(times)
+	return commitIndexes, nil
 }
 
 // eraseSetAsideStores deletes them once they are due. All were set aside before startedMs, and may then have held

@@ -42,6 +42,7 @@ const (
 	KindOwnCounter     = 'r'
 	KindComparisonTime = 't'
 	KindObserverNote   = 'n'
+	KindSecretPurge    = 's'
 	KindErasureTimes   = 'x'
 )
 
