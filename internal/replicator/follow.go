@@ -230,7 +230,8 @@ func (r *replication) groupEvents(events []feed.Event) (works []*keyWork, hasGap
 	for _, event := range events {
 		hasGap = hasGap || event.Kind == feed.Gap
 		isRetagged := isRetagging(&event)
-		isUndeleted := event.Origin == feed.OriginUndelete || event.Kind == feed.Deleted && event.IsDeleteMarker && event.IsCurrent && r.hasMarkerRule()
+		// The target can have a delete marker from an earlier configuration. A lifecycle rule removes only one without a version below it.
+		isUndeleted := event.Origin == feed.OriginUndelete || event.Kind == feed.Deleted && event.IsDeleteMarker && event.IsCurrent && event.Origin != feed.OriginLifecycle
 		if event.Kind != feed.Created && !isRetagged && !isUndeleted || !r.selectsKey(event.Key) {
 			continue
 		}

@@ -161,3 +161,19 @@ func TestLateCopyDoesNotOutliveItsDeletion(t *testing.T) {
 		f.expectContents(f.restore(), map[string][]string{})
 	})
 }
+
+func TestRemovedMarkerReachesTheBackupWithoutMarkerRule(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(0, false, withMarkers)
+		f.putObject(source, "key", "1")
+		time.Sleep(3 * time.Second)
+		markerID := f.deleteObject(source, "key", nil)
+		f.waitForJob("deletions", "the delete marker", func(job adminapi.Job) bool { return job.Counts["delete_markers"] == 1 })
+		f.startReplication(withoutMarkers)
+		time.Sleep(3 * time.Second)
+		f.waitForRecoveryPoint()
+		f.deleteObject(source, "key", markerID)
+		f.waitForRecoveryPoint()
+		f.expectContents(f.restore(), map[string][]string{"key": {"1"}})
+	})
+}
