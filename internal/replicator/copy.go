@@ -74,7 +74,7 @@ func (w *worker) selectsVersion(ctx context.Context, key string, version *object
 		return !isTwoWay && err == nil, err
 	}
 	origins := getSourceHeaders(version).Get(originHeader)
-	if first, _ := parseOrigin(origins); first == nil || !first.isOfKey(key) || first.etag != version.ETag {
+	if first, _ := parseOrigin(origins); first == nil || !first.isOfKey(key) || first.etag != version.ETag || w.returnsCopies {
 		return true, nil
 	}
 	return w.traits.bucketID == 0 || !hasOriginIn(origins, w.traits.bucketID), nil
@@ -110,7 +110,7 @@ func (w *worker) copyVersion(ctx context.Context, version *object.Object, reques
 	switch {
 	case current != nil && isNullVersionID(current.versionID) && current.origin != nil && current.isDurable() && entry.VersionID != object.NullVersionID:
 		return nil, nil, errSingleVersion
-	case hasOriginIn(stored.Get(originHeader), w.bucket.Id):
+	case hasOriginIn(stored.Get(originHeader), w.bucket.Id) && !w.returnsCopies:
 		return nil, nil, errCycle
 	case w.writesExplicitOrigins():
 		source.keyDigest, source.headerDigest = computeDigest(entry.Key), computeHeaderDigest(stored)

@@ -25,6 +25,14 @@ func (c *comparison) correctCurrentState(ctx context.Context) error {
 // correctCurrentVersion copies entry again if something else is current at the target, so it needs no right to delete.
 func (c *comparison) correctCurrentVersion(ctx context.Context, entry object.ListEntry) error {
 	best, current := c.findCopy(entry), c.backup.getCurrent()
+	if best == nil && current.isDeleteMarker && c.work.isUndeleted {
+		// The version may have come from the target, whose replication would otherwise delete it again.
+		isTwoWay, err := c.target.replicatesTo(ctx, c.bucket.Name)
+		if c.returnsCopies = isTwoWay; !isTwoWay {
+			return err
+		}
+		return c.addCopy(ctx, entry, false)
+	}
 	if best == nil || c.isBeingRestored(entry) {
 		return nil
 	}

@@ -32,6 +32,8 @@ type worker struct {
 	hasStoredCorruption *atomic.Bool
 	// readSlots is shared by the workers of the task.
 	readSlots chan struct{}
+	// returnsCopies selects a version that the target's replication has written, because a client has undeleted it.
+	returnsCopies bool
 }
 
 func (r *replication) writesExplicitOrigins() bool {

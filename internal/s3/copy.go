@@ -16,6 +16,7 @@ import (
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/policy"
+	"github.com/tristore/tristore/internal/replicator"
 )
 
 // maxCopyAttempts bounds the repetitions of a copy whose source is replaced while it runs.
@@ -67,6 +68,9 @@ func (r *request) attemptCopy() (info object.Info, err error) {
 	metadata, err := r.selectCopyMetadata(source)
 	if err != nil {
 		return info, err
+	}
+	if r.bucket.Replication != nil && sourceAddress.BucketID == r.bucket.Id && sourceAddress.Key == r.key {
+		metadata.Headers = replicator.OmitOrigin(metadata.Headers)
 	}
 	algorithm := cmp.Or(requested.algorithm, source.Checksum.Algorithm)
 	selectsNullVersion := sourceAddress == object.Address{BucketID: r.bucket.Id, Key: r.key, VersionID: object.NullVersionID}

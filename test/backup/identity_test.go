@@ -21,6 +21,7 @@ import (
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/release"
+	"github.com/tristore/tristore/test/knownissue"
 )
 
 // startVersionedReplication returns once the replication follows the feed.
@@ -507,5 +508,47 @@ func TestUndeletedVersionWithDisownedCopyIsCopiedAgain(t *testing.T) {
 		f.undelete("k", deletionTime)
 		f.waitForRecoveryPoint()
 		f.expectContents(f.restore(), map[string][]string{"k": {"1", "2"}})
+	})
+}
+
+func (f *fixture) startTwoWayReplication() {
+	f.startVersionedReplication(0, false, withMarkers)
+	reverse := buildReplication(withMarkers)
+	reverse.Rules[0].Destination.Bucket = new("arn:aws:s3:::" + source)
+	require(0, f.putReplication(target, reverse))(f)
+}
+
+func TestTwoWayReplicationKeepsRollbacksOfCopies(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startTwoWayReplication()
+		f.putKeys([]string{"copied", "undeleted"}, "good")
+		time.Sleep(3 * time.Second)
+		goodID := require(f.client.HeadObject(f.ctx, &s3.HeadObjectInput{Bucket: new(target), Key: new("copied")}))(f).VersionId
+		f.putObject(source, "copied", "bad")
+		f.deleteObject(source, "undeleted", nil)
+		time.Sleep(20 * time.Second)
+		require(f.client.CopyObject(f.ctx, &s3.CopyObjectInput{Bucket: new(target), Key: new("copied"), CopySource: new(target + "/copied?versionId=" + *goodID)}))(f)
+		page := require(f.client.ListObjectVersions(f.ctx, &s3.ListObjectVersionsInput{Bucket: new(target)}))(f)
+		f.deleteObject(target, "undeleted", page.DeleteMarkers[0].VersionId)
+		time.Sleep(5 * time.Second)
+		f.startVerification()
+		f.startVerificationOf(target)
+		time.Sleep(20 * time.Second)
+		f.expectContents(source, map[string][]string{"copied": {"good", "bad", "good"}, "undeleted": {"good", "good"}})
+		f.expectContents(target, map[string][]string{"copied": {"good", "bad", "good"}, "undeleted": {"good"}})
+	})
+}
+
+func TestTwoWayReplicationKeepsTagsOfCopies(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the original has 0 tags`})
+	runWithCluster(t, func(f *fixture) {
+		f.startTwoWayReplication()
+		f.putObject(source, "key", "1")
+		time.Sleep(3 * time.Second)
+		require(0, f.putTag(target, "key", nil, "new"))(f)
+		time.Sleep(5 * time.Second)
+		if tags := require(f.client.GetObjectTagging(f.ctx, &s3.GetObjectTaggingInput{Bucket: new(source), Key: new("key")}))(f).TagSet; len(tags) != 1 {
+			f.t.Errorf("the original has %d tags, expected that of its copy", len(tags))
+		}
 	})
 }
