@@ -175,7 +175,15 @@ func (b *RemoteBucket) checkVersioning(ctx context.Context) error {
 	if err == nil {
 		header := getResponseHeader(output.ResultMetadata)
 		bucketID, _ := strconv.ParseUint(header.Get(BucketIDHeader), 16, 64) // It is zero without the header.
-		b.traits.Store(&endpointTraits{bucketID: bucketID, hidesNestedKeys: strings.HasPrefix(header.Get("Server"), "MinIO")})
+		traits := &endpointTraits{bucketID: bucketID, hidesNestedKeys: strings.HasPrefix(header.Get("Server"), "MinIO")}
+		if former := b.traits.Load(); former != nil {
+			traits.hidesNestedKeys = traits.hidesNestedKeys || former.hidesNestedKeys
+		} else if bucketID == 0 && !traits.hidesNestedKeys {
+			if traits.hidesNestedKeys, err = b.probeMinIO(ctx); err != nil {
+				return fmt.Errorf("bucket %q: %w", *b.name, err)
+			}
+		}
+		b.traits.Store(traits)
 		if output.Status != types.BucketVersioningStatusEnabled {
 			err = errUnversioned
 		}

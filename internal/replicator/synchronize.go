@@ -55,6 +55,8 @@ type keyWork struct {
 	isCounted bool
 	// isUndeleted means that an event has undone a deletion.
 	isUndeleted bool
+	// isOmittedByScan means that the listing of a scan has lacked the key at the target. If the target has it, that may hide it.
+	isOmittedByScan bool
 	// retaggedIDs are the versions whose tags may differ.
 	retaggedIDs map[string]bool
 	deletions   []dueDeletion
@@ -113,6 +115,7 @@ func (w *worker) synchronizeKey(ctx context.Context, work *keyWork) (err error) 
 	work.listed = nil
 	switch {
 	case listed != nil:
+		work.isOmittedByScan = len(listed.backup.direct) == 0
 		if err = w.compareHistories(ctx, work, listed, true); !isConflict(err) {
 			return err
 		}

@@ -47,7 +47,7 @@ func (w *worker) checkName(ctx context.Context, work *keyWork, isNew bool) error
 			return err
 		}
 	}
-	if !w.traits.hidesNestedKeys {
+	if !w.traits.hidesNestedKeys && (isNew || !work.isOmittedByScan) {
 		return nil
 	}
 	isNested, err := w.hasObjectAbove(ctx, key, work.submitTime)
@@ -74,6 +74,16 @@ func (b *RemoteBucket) probeName(ctx context.Context, key string) error {
 		return errUnusableName
 	}
 	return err
+}
+
+// probeMinIO recognizes MinIO by its error for a prefix with an empty segment, because a proxy can replace the header Server.
+func (b *RemoteBucket) probeMinIO(ctx context.Context) (isMinIO bool, _ error) {
+	_, err := b.listVersions(reservedPrefix+"/", "", 1).peekKey(ctx)
+	response := getRemoteError(err)
+	if response.status/100 == 4 && response.status != http.StatusTooManyRequests && response.status != http.StatusRequestTimeout {
+		err = nil
+	}
+	return strings.HasPrefix(response.code, "XMinioInvalid"), err
 }
 
 // hasObjectAbove reports whether an object would hide key: one whose name is a directory of key, and that the target has or is about to get.

@@ -31,6 +31,8 @@ type foreignTarget struct {
 	cleansPaths     bool
 	encodesMetadata bool
 	dropsHeaders    bool
+	// hasProxy removes the header Server, as nginx does.
+	hasProxy bool
 }
 
 func writeError(w http.ResponseWriter, status int, code string) {
@@ -127,7 +129,7 @@ func (t foreignTarget) serve(f *fixture, w http.ResponseWriter, r *http.Request,
 			w.Header()[name] = values
 		}
 	}
-	if t.treatsKeysAsPaths {
+	if t.treatsKeysAsPaths && !t.hasProxy {
 		w.Header().Set("Server", "MinIO")
 	}
 	w.WriteHeader(response.Code)

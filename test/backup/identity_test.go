@@ -40,7 +40,7 @@ func (f *fixture) expectNoFailure() {
 }
 
 func TestKeysThatTargetTakesForPathsAreRestored(t *testing.T) {
-	for name, foreign := range map[string]foreignTarget{"refusing": {treatsKeysAsPaths: true}, "cleaning": {cleansPaths: true}} {
+	for name, foreign := range map[string]foreignTarget{"refusing": {treatsKeysAsPaths: true}, "proxied": {treatsKeysAsPaths: true, hasProxy: true}, "cleaning": {cleansPaths: true}} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(f *fixture) {
 				f.useForeignTarget(foreign)
@@ -550,5 +550,24 @@ func TestTwoWayReplicationKeepsTagsOfCopies(t *testing.T) {
 		if tags := require(f.client.GetObjectTagging(f.ctx, &s3.GetObjectTaggingInput{Bucket: new(source), Key: new("key")}))(f).TagSet; len(tags) != 1 {
 			f.t.Errorf("the original has %d tags, expected that of its copy", len(tags))
 		}
+	})
+}
+
+func TestVerificationFindsKeyThatUnknownTargetHides(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.setInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+			if strings.HasSuffix(r.URL.Query().Get("prefix"), "//") {
+				writeError(w, http.StatusForbidden, "AccessDenied")
+				return
+			}
+			foreignTarget{treatsKeysAsPaths: true, hasProxy: true}.serve(f, w, r, next)
+		})
+		f.startVersionedReplication(0, false, withoutMarkers)
+		for _, key := range []string{"2027/01/photo", "2027"} {
+			f.putObject(source, key, "1")
+			time.Sleep(3 * time.Second)
+		}
+		f.verify()
+		f.expectEqualToSource(f.restore())
 	})
 }
