@@ -58,6 +58,9 @@ func (s *Store) completeCurrentUpload(ctx context.Context, address Address, uplo
 	if err != nil {
 		return Info{}, err
 	}
+	if versionID := chooseRestoredVersionID(headers); versionID != 0 {
+		row.VersionId = versionID
+	}
 	if err := s.ensurePartDurability(ctx, address, parts, prefetch); err != nil {
 		return Info{}, translateError(err)
 	}

@@ -14,6 +14,9 @@ import (
 func (s *Store) Put(ctx context.Context, address Address, content Content, metadata Metadata, conditions Conditions) (Info, error) {
 	indexConditions := conditions.toIndex()
 	indexConditions.ExpectsVersionID, indexConditions.Origin = content.ExpectsVersionID, content.Origin
+	if content.VersionID == 0 {
+		content.VersionID = chooseRestoredVersionID(metadata.Headers)
+	}
 	var row *indexpb.Object
 	var result index.WriteResult
 	err := s.storeAndCommit(ctx, address, content, func(ctx context.Context, epoch uint64, stored storedContent) (index.Released, error) {

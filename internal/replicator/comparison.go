@@ -36,6 +36,8 @@ type comparison struct {
 	restoredFrom  map[string]restoredFrom
 	isListed      map[versionIdentity]bool // By the source.
 	deletionsByID map[string][]dueDeletion
+	// deletionsByIDPrefix is by the beginning of the version ID, and the ETag.
+	deletionsByIDPrefix map[string][]dueDeletion
 	// restoredIDs has the versions that records name as restored from a copy, by computeRestorationDigest.
 	restoredIDs map[string][]string
 	// versionErr is that of the first version that the comparison has skipped.

@@ -196,7 +196,7 @@ func (d *deleter) describeDeletion(w *worker, pending *deletion, proofTime time.
 		return pending.retryTime.IsZero() && pending.repeatAge == 0 && !d.resumeTime.IsZero() && w.hasStoodForDelay(pending.Time, d.resumeTime) && w.hasStoodForDelay(pending.Time, end)
 	}
 	if pending.deletesVersion {
-		due.versionID, due.isProved = pending.VersionID, isStanding
+		due.versionID, due.etag, due.isProved = pending.VersionID, pending.ETag, isStanding
 		due.lastNullMs = min(pending.Time.Add(maxDateLead).UnixMilli(), pending.nextUploadMs-1)
 		due.mayBeSent = mayBeSentUntil(d.resumeTime) && (isStanding || mayBeSentUntil(pending.undoTime))
 	}

@@ -1,6 +1,8 @@
 package replicator
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"net/http"
 	"strings"
 
@@ -13,7 +15,7 @@ const (
 	BucketIDHeader = "X-Tristore-Bucket-Id"
 	// RestoredHeader has the origin of the copy from which a version was restored. A gateway stores it beside the user
 	// metadata, and gives it to no copy of that version, so a client's write never has it.
-	RestoredHeader = "X-Tristore-Restored-From"
+	RestoredHeader = object.RestoredHeader
 	// restoredMetadataHeader replaces RestoredHeader at any other endpoint. It has a digest of the key and the origin.
 	restoredMetadataHeader = "X-Amz-Meta-Tristore-Restored"
 	currentSuffix          = ",current"
@@ -30,14 +32,20 @@ func computeRestoredDigest(key string, source *origin) string {
 	return computeDigest(source.computeDigest() + key)
 }
 
+// computeRestoredIDPrefix returns the beginning of the ID that a gateway gives to a version which is restored from a copy of source.
+func computeRestoredIDPrefix(source versionIdentity) string {
+	return hex.EncodeToString(new(sha256.Sum256([]byte(source.computeDigest())))[:])[:object.VersionIDPrefixLength]
+}
+
 func (r restoredFrom) addHeader(header http.Header, key string, traits *endpointTraits) {
+	value := r.String() + object.VersionIDField + computeRestoredIDPrefix(r.versionIdentity)
 	switch {
 	case traits.bucketID == 0:
 		header.Set(restoredMetadataHeader, computeRestoredDigest(key, r.origin))
 	case r.isCurrent:
-		header.Set(RestoredHeader, r.String()+currentSuffix)
+		header.Set(RestoredHeader, value+currentSuffix)
 	default:
-		header.Set(RestoredHeader, r.String())
+		header.Set(RestoredHeader, value)
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 type dueDeletion struct {
 	eventTime time.Time
 	// versionID is that of the version which the event has permanently deleted, if such deletions are replicated.
-	versionID string
+	versionID, etag string
 	// isProved means that the deletion of versionID has stood for the delay.
 	isProved bool
 	// lastNullMs is the latest date of the null versions that a deletion with their ID covers.
@@ -37,11 +37,16 @@ func (w *worker) getDeletionDelay() time.Duration {
 	return cluster.Duration(w.destination.DeletionDelayMs)
 }
 
-// indexDeletions fills deletionsByID and restoredIDs.
+// indexDeletions fills deletionsByID, deletionsByIDPrefix and restoredIDs.
 func (c *comparison) indexDeletions() {
 	c.deletionsByID, c.restoredIDs = map[string][]dueDeletion{}, map[string][]string{}
+	c.deletionsByIDPrefix = map[string][]dueDeletion{}
 	for _, due := range c.work.deletions {
 		c.deletionsByID[due.versionID] = append(c.deletionsByID[due.versionID], due)
+		if len(due.versionID) > object.VersionIDPrefixLength {
+			prefix := due.versionID[:object.VersionIDPrefixLength] + due.etag
+			c.deletionsByIDPrefix[prefix] = append(c.deletionsByIDPrefix[prefix], due)
+		}
 	}
 	for _, record := range c.backup.records {
 		_, suffix := parseReservedName(record.key)
@@ -57,12 +62,16 @@ func (c *comparison) includesVersion(versionID string) bool {
 }
 
 // hasDeletion reports whether version is the copy of one with a deletion that satisfies condition. Once a version of this
-// bucket was restored from a copy, only the deletion of that version covers the copy.
+// bucket was restored from a copy, only the deletion of that version covers the copy. A record names it or, if the version
+// was deleted before a comparison had seen it, its ID and its ETag do.
 func (c *comparison) hasDeletion(version *remoteVersion, condition func(dueDeletion) bool) bool {
 	if !c.backup.isCopy(version) {
 		return false
 	}
 	source := version.origin.versionIdentity
+	if slices.ContainsFunc(c.deletionsByIDPrefix[computeRestoredIDPrefix(source)+source.etag], condition) {
+		return true
+	}
 	if restoredIDs := c.restoredIDs[computeRestorationDigest(source, c.bucket.Id)]; len(restoredIDs) > 0 {
 		return slices.ContainsFunc(restoredIDs, func(versionID string) bool { return slices.ContainsFunc(c.deletionsByID[versionID], condition) })
 	}

@@ -383,3 +383,25 @@ func TestRestorationRepeatsDeletedVersionsOnlyWithoutJournal(t *testing.T) {
 		f.expectEqualToSource(bucket)
 	})
 }
+
+// No comparison sees these restored versions with the right to delete versions, so no record names them.
+func TestEarlyDeletionOfRestoredVersionReachesTheBackup(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(0, false, withMarkers)
+		f.putKeys([]string{"key", "uploaded"}, "kept")
+		f.putObject(source, "key", "deleted")
+		f.putEmptyLastPart("video")
+		f.waitForRecoveryPoint()
+		f.createBucket("restored")
+		uploadID := f.putObject("restored", "uploaded", "kept") // The restoration omits this key.
+		f.restoreInto("restored")
+		f.moveReplication(source, "restored")
+		f.deleteObject("restored", "uploaded", uploadID)
+		for _, key := range []string{"key", "video"} {
+			f.deleteObject("restored", key, require(f.client.HeadObject(f.ctx, &s3.HeadObjectInput{Bucket: new("restored"), Key: &key}))(f).VersionId)
+		}
+		f.addDestination(0, true)
+		f.waitForJob("deletions", "the deletions", func(job adminapi.Job) bool { return job.Counts["deleted_versions"] >= 3 })
+		f.expectContents(f.restore(), map[string][]string{"key": {"kept"}, "uploaded": {"kept", deleteMarker}})
+	})
+}
