@@ -25,10 +25,8 @@ Bucket A replicates to a target, and bucket B is restored from it and takes it o
 1. Versions of different buckets interleave by their dates, which every origin has, and no version precedes an older one of its own bucket. A copy carries a later position if it must follow another bucket's: after a failback, or if that bucket's clock was ahead. A comparison copies any version again that precedes its predecessor in the source.
 2. The digest in the record includes the bucket that has the restored version.
 
-The same reading found that a replication which gained `--replicate-version-deletions` later had no such records, so no deletion of a restored version ever reached its backup. That change now starts a verification, which writes them.
-
 ## Tests
-`TestExpiredFirstCopyOfRestoredVersionChangesNoOrder` and `TestDeletionAfterFailbackReachesTheBackup` were expected failures. `TestSecondFailoverRestoresOrderOfItsBucket`, `TestFormerSourceWithClockAheadChangesNoOrder` and `TestVersionDeletionsThatAreEnabledLaterCoverRestoredVersions` have the other cases.
+`TestExpiredFirstCopyOfRestoredVersionChangesNoOrder` and `TestDeletionAfterFailbackReachesTheBackup` were expected failures. `TestSecondFailoverRestoresOrderOfItsBucket` and `TestFormerSourceWithClockAheadChangesNoOrder` have the other cases.
 
 ## Cost
 About ten bytes in the origins of a key that two buckets have written. If the former source's clock is ahead, the first copy above a delete marker can be misordered until a verification.
