@@ -26,9 +26,11 @@ MinIO stored it under `k`, and that release recorded no key in a copy. Version I
 Skipping every such copy would withhold all deleted objects of an old backup, which are the reason for many restores. So there are two rules:
 
 - If an unattributed copy follows the key's newest version, or the source has the key with leading slashes too, a verification gives each version an explicit copy, and marks the last one. A restore then skips the unattributed copies, names the first, and exits with 1. The first form also did that for a late copy of an overwritten null version, which a new copy already corrects.
-- A restore counts every other copy of release 0.5.0 at MinIO, and exits with 2. That also covers a backup that no verification has corrected.
+- A restore counts every other copy of release 0.5.0 at MinIO, and prints what that means. That also covers a backup that no verification has corrected.
 
-The cost is status 2 for such a backup even if its source never had a leading slash, until it is replaced by a new target. A record of a clean verification could avoid that only for a bucket without any deleted version, and was not built.
+That count first made the command exit with 2, which failed the restore of every ordinary backup of that release at MinIO. A record of a clean verification could have spared only a bucket without any deleted version.
+So the copy of a deleted `/k` is still restored under `k` if the source no longer has `k`, or has a newer version of it and no `/k`. `TestFormerCopyOfDeletedKeyIsNotRestoredUnderAnotherKey` is marked as expected to fail.
+The first rule has a cost too: a key whose own newest version was deleted by its ID, and copied only by release 0.5.0, is reported in the same way.
 
 Tests: `TestFormerCopyOfDeletedVersionIsNotRestoredUnderAnotherKey`, `TestFormerCopyOfDeletedKeyIsReported` and `TestUndeletedVersionWithDisownedCopyIsCopiedAgain`. `TestFormerCopyOfKeyWithSlashesDoesNotStayCurrent` expected the other key's bytes as a noncurrent version, and now forbids them.
 

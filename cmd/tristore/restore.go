@@ -66,8 +66,7 @@ The versions of each key keep their order, ETags, tags and metadata, and get new
 the two S3 endpoints. Run it again to continue after an interruption. It leaves a key unchanged if clients have written it.
 A local journal, with 8 bytes for each version, keeps a later run from undoing their deletions by version ID.
 
-Exit status: 0 every key is restored; 1 the command or some keys failed; 2 clients have written some keys, or
-the backup does not prove the keys of some versions.`,
+Exit status: 0 every key is restored; 1 the command or some keys failed; 2 clients have written some keys.`,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if restoration.Concurrency < 1 {
 				return fmt.Errorf("--concurrency is %d, expected at least 1", restoration.Concurrency)
@@ -87,15 +86,17 @@ the backup does not prove the keys of some versions.`,
 			}
 			err = runRestoration(command.Context(), restoration, command.ErrOrStderr())
 			report := restoration.Report()
+			if report.UnattributedVersions > 0 {
+				fmt.Fprintf(command.ErrOrStderr(), "release 0.5.0 has copied %d of the versions to MinIO without naming their keys; "+
+					"if the source ever had a key that begins with a slash, its versions may be under the key without it\n", report.UnattributedVersions)
+			}
 			if printsJSON {
 				err = cmp.Or(err, writeJSON(command.OutOrStdout(), report))
 			} else {
 				printRestoreReport(command.OutOrStdout(), report)
 			}
 			return cmp.Or(err, buildResultError(report.Failures > 0, 1, "%d keys failed", report.Failures),
-				buildResultError(report.Conflicts > 0, exitWarning, "%d keys have other versions in the destination", report.Conflicts),
-				buildResultError(report.UnattributedVersions > 0, exitWarning, "every key is restored, but release 0.5.0 has copied %d versions to MinIO without naming their keys; "+
-					"if the source ever had a key that begins with a slash, its versions may be under the key without it", report.UnattributedVersions))
+				buildResultError(report.Conflicts > 0, exitWarning, "%d keys have other versions in the destination", report.Conflicts))
 		},
 	}
 	from.register(command, "the replication's target")

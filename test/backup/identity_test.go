@@ -478,6 +478,18 @@ func TestFormerCopyOfDeletedVersionIsNotRestoredUnderAnotherKey(t *testing.T) {
 	})
 }
 
+func TestFormerCopyOfDeletedKeyIsNotRestoredUnderAnotherKey(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `bucket restored-1 has map\["k":\["1"\]\], expected map\[\]`})
+	runWithCluster(t, func(f *fixture) {
+		f.useForeignTarget(foreignTarget{treatsKeysAsPaths: true})
+		f.setVersioning(source, types.BucketVersioningStatusEnabled)
+		f.putFormerCopy("k", "/k", *f.putObject(source, "/k", "1"), "1", 1)
+		f.deleteAllVersions(source)
+		f.startVersionedReplication(0, false, withoutMarkers)
+		f.expectContents(f.restore(), map[string][]string{})
+	})
+}
+
 func TestFormerCopyOfDeletedKeyIsReported(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
 		f.useForeignTarget(foreignTarget{treatsKeysAsPaths: true})
