@@ -1,6 +1,7 @@
 package replicator
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -173,6 +174,9 @@ func (d *deleter) applyDueDeletions() error {
 		if pending.isDone = !due.isProved && !due.removesMarkers && due.keyDeletedUntil.IsZero() && !due.mayBeSent && !due.markerMayBeSent; pending.isDone {
 			continue
 		}
+		if due.markerMayBeSent {
+			d.addRecheck(pending.Key)
+		}
 		pending.nextRepeatAge = d.chooseRepeatAge(pending, proofTime)
 		if work == nil {
 			work = &keyWork{key: pending.Key, comparesAll: true}
@@ -204,7 +208,7 @@ func (d *deleter) describeDeletion(w *worker, pending *deletion, proofTime time.
 		due.keyDeletedUntil = proofTime
 	}
 	if pending.deletesKey {
-		due.markerMayBeSent = !pending.supersessionTime.IsZero() && mayBeSentUntil(pending.supersessionTime)
+		due.markerMayBeSent = mayBeSentUntil(cmp.Or(pending.supersessionTime, d.resumeTime))
 	}
 	return due
 }

@@ -2,6 +2,8 @@ package backup_test
 
 import (
 	"net/http"
+	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
@@ -175,5 +177,38 @@ func TestRemovedMarkerReachesTheBackupWithoutMarkerRule(t *testing.T) {
 		f.deleteObject(source, "key", markerID)
 		f.waitForRecoveryPoint()
 		f.expectContents(f.restore(), map[string][]string{"key": {"1"}})
+	})
+}
+
+func TestLateMarkerOfFormerTaskHidesNoLaterUpload(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(0, false, withMarkers)
+		f.putObject(source, "key", "1")
+		f.waitForRecoveryPoint()
+		lateRequests := make(chan func(), 1)
+		f.setInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+			if r.Method != http.MethodDelete {
+				next.ServeHTTP(w, r)
+				return
+			}
+			f.interceptor.Store(nil)
+			late := r.Clone(f.ctx)
+			lateRequests <- func() { next.ServeHTTP(httptest.NewRecorder(), late) }
+			<-r.Context().Done()
+		})
+		f.deleteObject(source, "key", nil)
+		sendLateRequest := <-lateRequests
+		f.Kill(gatewayIndexes...)
+		f.Start(gatewayIndexes...)
+		f.WaitUntilReady()
+		f.http.CloseIdleConnections()
+		f.waitForJob("deletions", "the second request", func(job adminapi.Job) bool { return job.Counts["delete_markers"] == 1 })
+		f.putObject(source, "key", "1")
+		f.waitForRecoveryPoint()
+		sendLateRequest()
+		if history := f.readHistories(target, describeContent)["key"]; !slices.Contains(history, deleteMarker) {
+			f.t.Fatalf("the target has %q, expected the late delete marker", history)
+		}
+		f.expectContents(f.restore(), map[string][]string{"key": {"1", "1"}})
 	})
 }
