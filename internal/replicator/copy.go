@@ -70,7 +70,7 @@ func (w *worker) selectsVersion(ctx context.Context, key string, version *object
 		return false, nil
 	}
 	if isReservedName(key) {
-		isTwoWay, err := w.target.replicatesTo(ctx, w.bucket.Name)
+		isTwoWay, err := w.isTwoWay(ctx)
 		return !isTwoWay && err == nil, err
 	}
 	origins := getSourceHeaders(version).Get(originHeader)

@@ -27,7 +27,7 @@ func (c *comparison) correctCurrentVersion(ctx context.Context, entry object.Lis
 	best, current := c.findCopy(entry), c.backup.getCurrent()
 	if best == nil && current.isDeleteMarker && c.work.isUndeleted {
 		// The version may have come from the target, whose replication would otherwise delete it again.
-		isTwoWay, err := c.target.replicatesTo(ctx, c.bucket.Name)
+		isTwoWay, err := c.isTwoWay(ctx)
 		if c.returnsCopies = isTwoWay; !isTwoWay {
 			return err
 		}
@@ -43,7 +43,7 @@ func (c *comparison) correctCurrentVersion(ctx context.Context, entry object.Lis
 	})
 	if current.isDeleteMarker || !c.backup.isCopy(current) {
 		// With a replication in each direction, the target has clients of its own.
-		isTwoWay, err := c.target.replicatesTo(ctx, c.bucket.Name)
+		isTwoWay, err := c.isTwoWay(ctx)
 		if err != nil || isTwoWay && !c.work.isUndeleted && !c.work.hasSentMarker {
 			return err
 		}
@@ -130,7 +130,7 @@ func (c *comparison) isHidable(ctx context.Context, current *remoteVersion) (boo
 	if c.backup.isCopy(current) {
 		return true, nil
 	}
-	if isTwoWay, err := c.target.replicatesTo(ctx, c.bucket.Name); !isTwoWay {
+	if isTwoWay, err := c.isTwoWay(ctx); !isTwoWay {
 		return err == nil && len(c.backup.copies) > 0, err
 	}
 	index := slices.IndexFunc(c.source, func(entry object.ListEntry) bool { return !entry.IsDeleteMarker })

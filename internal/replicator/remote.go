@@ -198,23 +198,6 @@ func getResponseHeader(metadata middleware.Metadata) http.Header {
 	return awsmiddleware.GetRawResponse(metadata).(*smithyhttp.Response).Header
 }
 
-// replicatesTo reports whether the bucket is in a tristore cluster, and replicates to a bucket with the name.
-func (b *RemoteBucket) replicatesTo(ctx context.Context, name string) (bool, error) {
-	if b.traits.Load().bucketID == 0 {
-		return false, nil
-	}
-	output, err := callRemote(ctx, b.client.GetBucketReplication, &s3.GetBucketReplicationInput{Bucket: b.name})
-	if err != nil {
-		if getRemoteError(err).status/100 == 4 {
-			err = nil
-		}
-		return false, err
-	}
-	return output.ReplicationConfiguration != nil && slices.ContainsFunc(output.ReplicationConfiguration.Rules, func(rule types.ReplicationRule) bool {
-		return rule.Destination != nil && strings.HasSuffix(aws.ToString(rule.Destination.Bucket), ":"+name)
-	}), nil
-}
-
 // remoteVersion is a version or a delete marker of a RemoteBucket.
 type remoteVersion struct {
 	key, versionID, etag     string

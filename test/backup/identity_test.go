@@ -583,3 +583,23 @@ func TestVerificationFindsKeyThatUnknownTargetHides(t *testing.T) {
 		f.expectEqualToSource(f.restore())
 	})
 }
+
+func TestChainToBucketWithNameOfSourceIsNotTwoWay(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.createBucket("third")
+		f.setInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+			if rest, isSource := strings.CutPrefix(r.URL.Path, "/"+source); isSource {
+				r.URL.Path = "/third" + rest
+				signAgain(r, f.newSigner(), time.Now())
+			}
+			next.ServeHTTP(w, r)
+		})
+		f.startTwoWayReplication()
+		f.putObject(source, "key", "1")
+		time.Sleep(3 * time.Second)
+		f.deleteObject(target, "key", nil)
+		f.startVerification()
+		time.Sleep(15 * time.Second)
+		f.expectContents(f.restore(), map[string][]string{"key": {"1"}})
+	})
+}
