@@ -41,6 +41,8 @@ type faultyTarget struct {
 	lateRequests                sync.WaitGroup
 	// delaysCopiesLonger applies veryLateFactor, and hasVeryLateCopy means that it was applied.
 	delaysCopiesLonger, hasVeryLateCopy atomic.Bool
+	// heldWriteNumber is that of a write whose first copy has the greatest lateness.
+	heldWriteNumber atomic.Int64
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -124,6 +126,9 @@ func (t *faultyTarget) serve(w http.ResponseWriter, r *http.Request, isTarget bo
 	t.mutex.Unlock()
 	key, _ := parseTargetKey(r)
 	isFaulty, isWrite := isTarget && t.isFaulty.Load(), r.Method != http.MethodGet && r.Method != http.MethodHead
+	if number, err := strconv.ParseInt(r.Header.Get(writeHeader), 10, 64); err == nil && isTarget && t.heldWriteNumber.CompareAndSwap(number, 0) {
+		choice, lateness = 0, maxLateness
+	}
 	switch {
 	case r.Header.Get(expiryHeader) != "":
 		forward(w, r)

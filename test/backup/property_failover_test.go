@@ -113,6 +113,25 @@ func (m *model) applyFailovers() {
 	}
 	m.target.delaysCopiesLonger.Store(true)
 	m.applyOperations(operationCount)
+	m.applyFinalDeletions()
+}
+
+// applyFinalDeletions deletes the oldest version of some keys, and one new version whose copy is very late.
+func (m *model) applyFinalDeletions() {
+	deleteVersion := func(key string, version sourceVersion) {
+		m.applyChange(key, func() { m.deleteObject(m.bucket, key, &version.versionID) })
+	}
+	for _, key := range m.keys {
+		if versions := m.listWrites(key); m.random.IntN(2) == 0 && len(versions) > 0 && versions[0].writeNumber != 0 {
+			deleteVersion(key, versions[0])
+		}
+	}
+	key := m.chooseKey()
+	m.target.heldWriteNumber.Store(int64(m.writeCount + 1))
+	m.applyWrite(key)
+	time.Sleep(time.Second)
+	versions := m.listWrites(key)
+	deleteVersion(key, versions[len(versions)-1])
 }
 
 // findDifferenceAfterFailovers permits the versions of the other bucket, in any position that changes no current version.
