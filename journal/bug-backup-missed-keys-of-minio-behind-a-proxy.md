@@ -10,6 +10,8 @@ MinIO was recognized only by the header `Server`, which nginx replaces, so those
 The first check of an endpoint that is neither a gateway nor names itself MinIO lists a prefix with `//`. MinIO refuses that with an error code of its own.
 At any target, a verification that finds a key only under its whole name checks whether an object hides it, and then gives it an alias.
 
+The same model found that MinIO takes the key `x__XLDIR__` for `x/`, which failed every restore until a verification. Such a key now gets an alias at once.
+
 ## Test
 The case `proxied` of `TestKeysThatTargetTakesForPathsAreRestored`, and `TestVerificationFindsKeyThatUnknownTargetHides`.
 

@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	errOtherHistory = conflictError{errors.New("the destination has a write of this key that no restore of this backup has made, so nothing was added")}
+	errOtherHistory = conflictError{errors.New("the destination has a write of this key that no restore has made or that the backup no longer has, so nothing was added")}
 	// errRepeatedStep is retried, because a concurrent run withdraws such a version. An undelete does not.
 	errRepeatedStep = conflictError{errors.New("the current version in the destination repeats an older restored one, so nothing was added")}
 	errLacksOlder   = errors.New("the destination has later versions of this key and lacks older ones, which cannot be inserted below them")

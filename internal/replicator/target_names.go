@@ -12,6 +12,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
+// minioDirectorySuffix is the name under which MinIO stores the last slash of a key.
+const minioDirectorySuffix = "__XLDIR__"
+
 var errUnusableName = errors.New("the target cannot store or list this key under its own name")
 
 // nameRefusalCodes are the errors of a target that cannot store a name.
@@ -39,7 +42,7 @@ func (w *worker) checkName(ctx context.Context, work *keyWork, isNew bool) error
 	if !w.writesExplicitOrigins() {
 		return nil
 	}
-	if isReservedName(key) {
+	if isReservedName(key) || w.traits.hidesNestedKeys && strings.Contains(key, minioDirectorySuffix) {
 		return errUnusableName
 	}
 	if isNew && isIrregularKey(key) {

@@ -20,7 +20,7 @@ import (
 
 // foreignTarget makes the target bucket behave as those of other services do. The first group was observed at MinIO 2025-01-20.
 type foreignTarget struct {
-	// treatsKeysAsPaths drops leading slashes, refuses "//", "." and "..", and does not list a/b while a exists.
+	// treatsKeysAsPaths drops leading slashes, takes __XLDIR__ for a slash, refuses "//", "." and "..", and does not list a/b while a exists.
 	treatsKeysAsPaths bool
 	// isStrict refuses Unicode white space in a header, a listing's marker without its prefix, and the download of an empty part.
 	// It counts the prefix of each name toward the limit of user metadata.
@@ -69,7 +69,7 @@ func (t foreignTarget) serve(f *fixture, w http.ResponseWriter, r *http.Request,
 	}
 	query := r.URL.Query()
 	if t.treatsKeysAsPaths {
-		key = strings.TrimLeft(key, "/")
+		key = strings.Replace(strings.TrimLeft(key, "/"), "__XLDIR__", "/", 1)
 	}
 	if t.cleansPaths {
 		key = strings.Join(slices.DeleteFunc(strings.Split(key, "/"), func(segment string) bool { return segment == "" }), "/")

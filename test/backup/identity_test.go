@@ -47,7 +47,7 @@ func TestKeysThatTargetTakesForPathsAreRestored(t *testing.T) {
 				f.startVersionedReplication(0, false, withMarkers)
 				for _, keys := range [][]string{
 					{"photo", "file", "directory/old", "both", "both/key"},
-					{"/photo", "a//b", "a/b", "../up", "end/", "file/below", "file/far/below", "directory", ".tristore-keys/e1k6ut3f-"},
+					{"/photo", "a//b", "a/b", "../up", "end/", "x__XLDIR__", "file/below", "file/far/below", "directory", ".tristore-keys/e1k6ut3f-"},
 				} {
 					for _, key := range keys {
 						f.putObject(source, key, "1 of "+key)
