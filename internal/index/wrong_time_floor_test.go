@@ -5,11 +5,9 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/index"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 func TestLeaderWithoutItsTimeFloorReportsNoEarlierDate(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `PUT \d+ was acknowledged with the time 100000`})
 	const floorMs, delayedMs = 900_000, 100_000
 	runWithRemoteLeader(t, time.Millisecond, func(f *fixture) {
 		f.expectStoredTime("first", epoch, floorMs, floorMs)

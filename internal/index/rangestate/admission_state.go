@@ -17,10 +17,13 @@ type AdmissionState struct {
 	digest uint64
 	// revision is local to a Machine. It also tells states apart if the machine has failed to make a change.
 	revision uint64
+	// coversTimeFloor means that the write has reported the time floor in its result. Equal floors stay equal, so the digest
+	// need not change with each second.
+	coversTimeFloor bool
 }
 
 // recordAdmissionState follows the application of mutation.
-func (m *Machine) recordAdmissionState(batch Batch, mutation *indexpb.Mutation) {
+func (m *Machine) recordAdmissionState(batch Batch, mutation *indexpb.Mutation, coversTimeFloor bool) {
 	if !mutation.Kind.HasIdentity() {
 		if !mutation.Kind.KeepsObjectState() {
 			m.revision++
@@ -40,7 +43,7 @@ func (m *Machine) recordAdmissionState(batch Batch, mutation *indexpb.Mutation) 
 	for _, field := range fields {
 		encoded = binary.BigEndian.AppendUint64(encoded, field)
 	}
-	state := AdmissionState{xxhash.Sum64(encoded), m.revision}
+	state := AdmissionState{xxhash.Sum64(encoded), m.revision, coversTimeFloor}
 	m.outcome += state.digest
 	if batch.IsProposer() && !slices.Contains(m.admissionStates, state) {
 		m.admissionStates = append(m.admissionStates, state)

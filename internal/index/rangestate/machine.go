@@ -29,10 +29,12 @@ import (
 type Machine struct {
 	epochFloor uint64
 	timeFloor  indexpb.TimeFloor
-	markers    map[uint64]*indexpb.BucketMarker
-	versions   versionState
-	outboxes   outboxTable
-	results    *resultTable // Nil until a command needs it, so that an idle range costs no memory.
+	// timeFloorChecksum is that of timeFloor as it was loaded or saved.
+	timeFloorChecksum uint64
+	markers           map[uint64]*indexpb.BucketMarker
+	versions          versionState
+	outboxes          outboxTable
+	results           *resultTable // Nil until a command needs it, so that an idle range costs no memory.
 	// outcome is the sum of the digests of the last command's results and admission states, on every replica. It is zero without a checksum.
 	outcome uint64
 	// storedResults are those of the last command, on the proposer.
@@ -58,6 +60,7 @@ func Load(view View) (*Machine, error) {
 	if _, err := loadRow(view.GetLocal, []byte{localTimeFloor}, &m.timeFloor); err != nil {
 		return nil, err
 	}
+	m.timeFloorChecksum = m.computeTimeFloorChecksum()
 	if err := m.versions.load(view); err != nil {
 		return nil, err
 	}
@@ -113,9 +116,10 @@ func (m *Machine) Apply(batch Batch, encoded []byte) ([]indexpb.Result, error) {
 		if command.hasChecksum {
 			change.result.Digest = change.result.ComputeMutationDigest(command.writerID, mutation)
 			m.outcome += change.result.Digest
-			m.recordAdmissionState(batch, mutation)
+			m.recordAdmissionState(batch, mutation, change.revealsTimeFloor())
 			isUnconditional := (mutation.Kind == indexpb.Mutation_PUT || mutation.Kind == indexpb.Mutation_DELETE) && mutation.Arguments == nil
-			m.dependsOnRows = m.dependsOnRows || !isUnconditional || change.result.Status != indexpb.Status_OK
+			dependsOnStoredResults := change.isRepeated || mutation.Ambiguous // This replica may have lost the first attempt's result.
+			m.dependsOnRows = m.dependsOnRows || !isUnconditional || dependsOnStoredResults || change.result.Status != indexpb.Status_OK
 		}
 	}
 	m.outboxes.finishCommand(batch)
@@ -142,6 +146,7 @@ type change struct {
 	result         *indexpb.Result
 	timeMs         int64 // Set by assignTime, unless the mutation has no time.
 	isResultStored bool
+	isRepeated     bool // The result is the stored one of an earlier attempt.
 }
 
 func (c *change) applyOnce(writer *indexpb.WriterResults) (indexpb.Status, error) {
@@ -179,7 +184,7 @@ func (c *change) applyOnce(writer *indexpb.WriterResults) (indexpb.Status, error
 		if raisedMs := findRaisedTime(writer, mutation.Sequence); raisedMs != 0 {
 			c.result.Details = &indexpb.Details{ModifiedMs: raisedMs}
 		}
-		c.isResultStored = true
+		c.isResultStored, c.isRepeated = true, true
 		return status, nil
 	}
 	if mutation.Sequence < writer.Watermark {

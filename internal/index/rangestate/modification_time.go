@@ -44,9 +44,22 @@ func (c *change) isObjectTimeRaised() bool {
 	return c.mutation.ModifiedMs != 0 && c.timeMs > c.mutation.ModifiedMs
 }
 
+// revealsTimeFloor reports whether the result has the final time of an object, of which the time floor is now the second.
+func (c *change) revealsTimeFloor() bool {
+	return c.mutation.Kind == indexpb.Mutation_PUT && c.mutation.ModifiedMs != 0 && c.timeMs != 0 && c.result.Status == indexpb.Status_OK
+}
+
+func (m *Machine) computeTimeFloorChecksum() uint64 {
+	return ^uint64(m.timeFloor.TimeMs) + m.timeFloor.NextTimeEpoch*0x9e3779b97f4a7c15
+}
+
 // raiseTimeFloor raises the floor to the second of timeMs, or lowers a floor that precedes a reset of the cluster time.
 // A gateway that has yet to learn of the reset raises the floor again, but in its own time epoch, so the next mutation undoes that.
 func (c *change) raiseTimeFloor(timeMs int64) {
+	if checksum := c.machine.computeTimeFloorChecksum(); checksum != c.machine.timeFloorChecksum {
+		c.machine.timeFloorChecksum = checksum
+		c.machine.revision++ // The memory is damaged, so a peer must confirm the floor again.
+	}
 	floor, mutation := &c.machine.timeFloor, c.mutation
 	secondMs := truncateToSecond(timeMs)
 	followsReset, nextTimeEpoch := mutation.TimeEpoch >= floor.NextTimeEpoch, mutation.TimeEpoch+1
@@ -66,6 +79,7 @@ func (c *change) raiseTimeFloor(timeMs int64) {
 }
 
 func (c *change) saveTimeFloor() {
+	c.machine.timeFloorChecksum = c.machine.computeTimeFloorChecksum()
 	c.batch.SetLocal([]byte{localTimeFloor}, indexpb.EncodeRow(&c.machine.timeFloor))
 }
 
