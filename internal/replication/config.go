@@ -80,6 +80,8 @@ type Config struct {
 	AllowsFollowerCommits bool
 	// DelegatesSnapshots, if set, reports whether a leader may let a follower in the recipient's site send a snapshot.
 	DelegatesSnapshots func() bool
+	// RecordsCopyOrigins, if set, reports whether the recipient of a snapshot may store and send its origin.
+	RecordsCopyOrigins func() bool
 	// ListForeignLocalSpans returns the keys of the group-local rows that a group never uses, as ascending, nonempty and disjoint
 	// spans. They depend only on the keys of the descriptor. It must be equal on all hosts.
 	ListForeignLocalSpans func(*Descriptor) []Span

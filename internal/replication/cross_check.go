@@ -172,19 +172,21 @@ func (c *CrossChecker) handleRequest(ctx context.Context, request *pb.CrossCheck
 	}
 	if request.EntryIndex != 0 {
 		// An unverified replica applies entries too, and its rows can be a copy of the proposer's.
-		if status, _ := c.host.Status(request.GroupId); !status.IsVerified {
+		status, _ := c.host.Status(request.GroupId)
+		if !status.IsVerified {
 			return nil, fmt.Errorf("the replica of group %d is unverified", request.GroupId)
 		}
 		outcome, err := c.host.outcomes.find(entryKey{request.GroupId, request.EntryIndex})
-		return &pb.CrossCheckResponse{HasOutcome: err == nil && outcome.digest == request.Outcome}, err
+		return &pb.CrossCheckResponse{HasOutcome: err == nil && outcome.digest == request.Outcome, OriginNodeId: status.OriginNodeID}, err
 	}
 	view, applied, err := c.host.readWithPosition(request.GroupId, request.Applied.GetIndex())
 	if err != nil {
 		return nil, err
 	}
 	defer view.Close()
+	status, _ := c.host.Status(request.GroupId)
 	digests, err := c.digestResults(view, request.Queries)
-	return &pb.CrossCheckResponse{Applied: applied, Generation: view.Descriptor().Generation, Digests: digests}, err
+	return &pb.CrossCheckResponse{Applied: applied, Generation: view.Descriptor().Generation, Digests: digests, OriginNodeId: status.OriginNodeID}, err
 }
 
 // readWithPosition is ReadLocal with the view's applied position. It fails if that is below minIndex, or below the

@@ -26,6 +26,8 @@ const (
 	crossCheckTimeout    = 5 * time.Second
 )
 
+var errSameOrigin = errors.New("the rows of both replicas descend from one snapshot, and have matched no majority since")
+
 // peerHistory is what a CrossChecker has observed of one peer.
 type peerHistory struct {
 	// failureTime is when the peer last failed or was late.
@@ -63,6 +65,9 @@ func (r *peerRequest) finish() {
 }
 
 // askPeers returns the first answer to request from another replica that is not on one of excludedIDs, and its node.
+//
+// A replica of the same origin has any wrong row of this one. Its answer counts only if every voter that is up has that
+// origin, because no later comparison could then find such a row either.
 func (c *CrossChecker) askPeers(
 	ctx context.Context, descriptor *Descriptor, request *pb.CrossCheckRequest, excludedIDs []uint32,
 ) (*pb.CrossCheckResponse, uint32, error) {
@@ -79,6 +84,9 @@ func (c *CrossChecker) askPeers(
 	hedgeTimer := time.NewTimer(hedgeDelay)
 	defer hedgeTimer.Stop()
 	var lastRequest *peerRequest
+	status, _ := c.host.Status(descriptor.GroupId)
+	originNodeID := cmp.Or(status.OriginNodeID, c.host.nodeID)
+	sameOriginIDs := []uint32{c.host.nodeID}
 	for pendingCount := 0; pendingCount+len(candidates) > 0; {
 		if len(candidates) > 0 {
 			nodeID := candidates[0].NodeId
@@ -96,6 +104,11 @@ func (c *CrossChecker) askPeers(
 		}
 		select {
 		case received := <-answers:
+			if received.err == nil && cmp.Or(received.response.OriginNodeId, received.nodeID) == originNodeID {
+				if sameOriginIDs = append(sameOriginIDs, received.nodeID); len(excludedIDs) > 0 || c.hasOtherLiveVoter(descriptor, sameOriginIDs) {
+					received.err = errSameOrigin
+				}
+			}
 			if received.err == nil {
 				c.averageLatency.Add((int64(time.Since(startTime)) - c.averageLatency.Load()) / 16)
 				return received.response, received.nodeID, nil
@@ -112,6 +125,16 @@ func (c *CrossChecker) askPeers(
 		}
 	}
 	return nil, 0, errors.Join(failures...)
+}
+
+func (c *CrossChecker) isSilent(nodeID uint32) bool {
+	return c.host.peerTable.isListedAsSilent(nodeID) || !c.host.config.Transport.IsReachable(nodeID)
+}
+
+func (c *CrossChecker) hasOtherLiveVoter(descriptor *Descriptor, nodeIDs []uint32) bool {
+	return slices.ContainsFunc(descriptor.Replicas, func(member *pb.Replica) bool {
+		return member.Role != pb.Role_ROLE_LEARNER && !slices.Contains(nodeIDs, member.NodeId) && !c.isSilent(member.NodeId)
+	})
 }
 
 // rankPeers returns the other replicas in the order in which they are asked: responsive ones in this site, responsive
@@ -144,7 +167,7 @@ func (c *CrossChecker) rankPeers(descriptor *Descriptor, excludedIDs []uint32) [
 				peer.penalty += remoteFollowerPenalty
 			}
 		}
-		if h.peerTable.isListedAsSilent(member.NodeId) || !h.config.Transport.IsReachable(member.NodeId) {
+		if c.isSilent(member.NodeId) {
 			peer.penalty += silencePenalty
 		}
 		ranked = append(ranked, peer)

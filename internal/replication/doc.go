@@ -170,7 +170,7 @@
 //
 // A snapshot has any wrong row of its sender, so its recipient asks for a consistency check, which reads the range
 // on every replica. A learner serves nothing, and is not promoted, until it has matched a majority of the voters.
-// A voter that has lagged serves meanwhile, because the check can depend on it.
+// A voter that has lagged serves meanwhile, because the check can depend on it, but it and its sender do not confirm each other.
 //
 // No ledger covers rows that release 0.1.0 or 0.2.0 wrote. After the upgrade, each group therefore runs one
 // consistency check, which reads all its rows, before it serves. That needs five voters that can catch up without

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"cmp"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tristore/tristore/internal/replication/logstore"
@@ -14,6 +16,15 @@ func isForLearner(offer *pb.SnapshotOffer) bool {
 	return offer.GroupDescriptor.FindReplica(offer.ToReplicaId).GetRole() == pb.Role_ROLE_LEARNER
 }
 
+// findOrigin returns comparer.originNodeID for the recipient of session.
+func (s *snapshotReceiver) findOrigin(session *snapshotSession) uint32 {
+	isRecorded := s.host.config.RecordsCopyOrigins
+	if isRecorded == nil || !isRecorded() || session.offer.Applied.GetTerm() < firstLeaderTerm {
+		return 0
+	}
+	return cmp.Or(session.offer.Origin.GetNodeId(), session.nodeID)
+}
+
 // comparer is a replica's part in consistency checks.
 //
 // It also verifies rows from before 0.3.0, which no ledger covers, and rows from a snapshot, which has any wrong row of its
@@ -25,6 +36,9 @@ type comparer struct {
 	// isUncomparedCopy is set after a snapshot. A voter remains verified meanwhile, because the check needs a
 	// commit, and that can depend on a further snapshot from this voter.
 	isUncomparedCopy bool
+	// originNodeID is the node from whose rows an uncompared copy descends, or zero. It is durable on a voter.
+	// Replicas of one origin do not confirm each other's results.
+	originNodeID uint32
 	// nextComparisonRequestTick is when this replica repeats its request.
 	nextComparisonRequestTick uint64
 	// A leader ignores requests while a check is queued or running, and then until nextComparisonTick,
@@ -90,12 +104,12 @@ func (s *checkScheduler) startQueuedComparisons() {
 func (m *comparer) markCompared() {
 	r := m.replica
 	m.isUncomparedCopy = false
-	if !m.needsComparison {
+	if !m.needsComparison && m.originNodeID == 0 {
 		return
 	}
 	batch := r.host.store.NewBatch(nil)
 	batch.Set(logstore.MakeStateKey(r.groupID, logstore.SuffixCompared), nil)
 	failStoreOnError(r.host.store.Commit(batch, pebble.NoSync))
-	m.needsComparison = false
+	m.needsComparison, m.originNodeID = false, 0
 	r.publishStatus()
 }

@@ -9,15 +9,15 @@ import (
 
 	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
-	"github.com/tristore/tristore/internal/rpc"
 )
 
 // writeReplicaState writes, in key order, the state of a replica whose log starts after applied.
-func writeReplicaState(set func(key []byte, message logstore.Message), descriptor *Descriptor, state logstore.HardState, applied *pb.LogPosition, isCompared bool) {
+// origin is nil if the replica needs a comparison before it serves.
+func writeReplicaState(set func(key []byte, message logstore.Message), descriptor *Descriptor, state logstore.HardState, applied *pb.LogPosition, origin *pb.CopyOrigin) {
 	groupID := descriptor.GroupId
 	set(logstore.MakeStateKey(groupID, logstore.SuffixApplied), applied)
-	if isCompared {
-		set(logstore.MakeStateKey(groupID, logstore.SuffixCompared), &rpc.Empty{})
+	if origin != nil {
+		set(logstore.MakeStateKey(groupID, logstore.SuffixCompared), origin)
 	}
 	set(logstore.MakeStateKey(groupID, logstore.SuffixDescriptor), descriptor)
 	set(logstore.MakeStateKey(groupID, logstore.SuffixHardState), state.Encode())
@@ -84,7 +84,9 @@ func (g *groupLoader) loadReplica(groupID uint64) error {
 	if err != nil {
 		return err
 	}
-	err = h.store.ReadMessage(logstore.MakeStateKey(groupID, logstore.SuffixCompared), &rpc.Empty{})
+	origin := new(pb.CopyOrigin)
+	err = h.store.ReadMessage(logstore.MakeStateKey(groupID, logstore.SuffixCompared), origin)
+	r.comparer.originNodeID, r.comparer.isUncomparedCopy = origin.NodeId, origin.NodeId != 0
 	r.comparer.needsComparison = errors.Is(err, pebble.ErrNotFound)
 	if err != nil && !r.comparer.needsComparison {
 		return err

@@ -205,6 +205,7 @@ func (s *snapshotReceiver) receiveSnapshot(session *snapshotSession) {
 		chunk, payload := delivery.chunk, delivery.call.Payload.Bytes
 		if stager == nil {
 			stager = s.newSnapshotStager(session.offer, chunk.IsLast)
+			stager.originNodeID = s.findOrigin(session)
 			defer stager.Discard()
 		}
 		var err error
@@ -258,7 +259,7 @@ func (s *snapshotReceiver) installSnapshot(session *snapshotSession, stager *sna
 		r.history.historyPoll = nil
 		r.comparer.needsComparison = isForLearner(session.offer)
 		r.comparer.isUncomparedCopy = applied.Term >= firstLeaderTerm // A group without entries has just been created.
-		r.comparer.checksum = nil
+		r.comparer.originNodeID, r.comparer.checksum = stager.originNodeID, nil
 		r.history.isCommitTermUnknown = true
 		if !plan.keepsLogSuffix {
 			r.log = logstore.NewLog(h.store, r.groupID, session.offer.Applied)

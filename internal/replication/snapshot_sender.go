@@ -110,9 +110,16 @@ func (s *snapshotSender) startTransfer(r *replica, recipient *pb.Replica, isPace
 	view, err := h.store.OpenView(r.descriptor)
 	failStoreOnError(err)
 	observerParts := h.config.Observer.ExportState(r.groupID)
+	offer := &pb.SnapshotOffer{
+		Sender: h.identity, SessionId: newRandomID(), ToReplicaId: recipient.ReplicaId,
+		GroupDescriptor: view.Descriptor(), Applied: &pb.LogPosition{}, TermHistory: history,
+	}
+	if r.comparer.originNodeID != 0 {
+		offer.Origin = &pb.CopyOrigin{NodeId: r.comparer.originNodeID}
+	}
 	h.goroutines.Go(func() {
 		defer view.Close()
-		finish(s.sendSnapshot(view, observerParts, history, recipient, isPaced))
+		finish(s.sendSnapshot(view, observerParts, offer, recipient, isPaced))
 	})
 }
 
@@ -136,12 +143,8 @@ func (s *snapshotScheduler) finishSnapshot(recipient *pb.Replica, index uint64, 
 }
 
 // sendSnapshot streams observerParts and view, one chunk at a time, and returns its applied index.
-func (s *snapshotSender) sendSnapshot(view *View, observerParts iter.Seq[[]byte], history *pb.TermHistory, recipient *pb.Replica, isPaced bool) (uint64, error) {
+func (s *snapshotSender) sendSnapshot(view *View, observerParts iter.Seq[[]byte], offer *pb.SnapshotOffer, recipient *pb.Replica, isPaced bool) (uint64, error) {
 	h := s.host
-	offer := &pb.SnapshotOffer{
-		Sender: h.identity, SessionId: newRandomID(), ToReplicaId: recipient.ReplicaId,
-		GroupDescriptor: view.Descriptor(), Applied: &pb.LogPosition{}, TermHistory: history,
-	}
 	value, _, err := view.Get(logstore.MakeStateKey(view.Descriptor().GroupId, logstore.SuffixApplied))
 	if err = errors.Join(err, offer.Applied.UnmarshalVT(value)); err != nil {
 		return 0, fmt.Errorf("read the applied position: %w", err)

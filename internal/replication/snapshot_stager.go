@@ -14,6 +14,7 @@ type snapshotStager struct {
 	offer *pb.SnapshotOffer
 	// currentSpan is the last span that was begun, and remainingSpans are those after it.
 	currentSpan    Span
+	originNodeID   uint32 // As in comparer.
 	remainingSpans []Span
 	// observerParts are the values of the rows whose key is only prefixObserverRecord.
 	observerParts [][]byte
@@ -64,7 +65,11 @@ func (s *snapshotStager) commit(obsoleteSpans []Span, state logstore.HardState) 
 	for len(s.remainingSpans) > 0 {
 		s.beginNextSpan()
 	}
-	writeReplicaState(s.SetMessage, descriptor, state, s.offer.Applied, !isForLearner(s.offer))
+	var origin *pb.CopyOrigin
+	if !isForLearner(s.offer) {
+		origin = &pb.CopyOrigin{NodeId: s.originNodeID}
+	}
+	writeReplicaState(s.SetMessage, descriptor, state, s.offer.Applied, origin)
 	if history := s.offer.TermHistory; history != nil {
 		s.SetMessage(logstore.MakeStateKey(descriptor.GroupId, logstore.SuffixTermHistory), history)
 	}

@@ -127,7 +127,7 @@ func (g *groupLoader) writeNewGroup(batch *Batch, descriptor *Descriptor, leader
 	descriptor.EntryIndex, descriptor.EntryTerm = initialIndex, initialTerm
 	state := logstore.HardState{Term: firstLeaderTerm, Vote: leaderID, Commit: initialIndex}
 	position := &pb.LogPosition{Index: initialIndex, Term: initialTerm, HistoryDigest: origin.HistoryDigest, ChangeDigest: origin.ChangeDigest}
-	writeReplicaState(batch.SetMessage, descriptor, state, position, true)
+	writeReplicaState(batch.SetMessage, descriptor, state, position, new(pb.CopyOrigin))
 	r, err := g.newReplica(descriptor, state, position, logstore.NewLog(g.host.store, descriptor.GroupId, position))
 	failStoreOnError(err)
 	return r

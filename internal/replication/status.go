@@ -29,6 +29,8 @@ type ReplicaStatus struct {
 	// IsVerified reports that the replica's rows were shown to match those of other replicas since its store
 	// was opened, and have not diverged since. Only such a replica returns results and sends snapshots.
 	IsVerified bool
+	// OriginNodeID is the node from whose rows the replica's descend, if they have matched no majority since a snapshot.
+	OriginNodeID uint32
 }
 
 // Status returns the state of the local replica of groupID. A replica is not found while it is
@@ -91,6 +93,7 @@ func (r *replica) storeStatus() {
 		Descriptor: r.descriptor, IsLeader: r.leader != nil, IsContradicted: r.isContradicted(), IsAbandoned: r.isAbandoned(),
 		LeaderNodeID: r.getLeaderHint(), Term: r.hardState.Term, IsConfirmed: r.election.IsConfirmed(),
 		IsVerified: r.listOpenChecks().isVerified(), LastIndex: r.log.LastIndex(), LastTerm: r.log.FindTerm(r.log.LastIndex()),
+		OriginNodeID: r.comparer.originNodeID,
 	})
 }
 

@@ -49,7 +49,10 @@ func (r *replica) inheritVerification(parent *replica, batch *Batch) {
 	if parent.history.historyPoll != nil {
 		r.history.startHistoryPoll()
 	}
-	r.comparer.isUncomparedCopy = parent.comparer.isUncomparedCopy
+	r.comparer.isUncomparedCopy, r.comparer.originNodeID = parent.comparer.isUncomparedCopy, parent.comparer.originNodeID
+	if r.comparer.originNodeID != 0 {
+		batch.SetMessage(logstore.MakeStateKey(r.groupID, logstore.SuffixCompared), &pb.CopyOrigin{NodeId: r.comparer.originNodeID})
+	}
 	if parent.comparer.needsComparison {
 		r.comparer.needsComparison = true
 		batch.Delete(logstore.MakeStateKey(r.groupID, logstore.SuffixCompared))

@@ -111,8 +111,9 @@ type CrossCheckResponse struct {
 	// The state in which the queries were evaluated.
 	Applied       *LogPosition `protobuf:"bytes,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	Generation    uint64       `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Digests       []uint64     `protobuf:"fixed64,3,rep,packed,name=digests,proto3" json:"digests,omitempty"`                 // One per query.
-	HasOutcome    bool         `protobuf:"varint,4,opt,name=has_outcome,json=hasOutcome,proto3" json:"has_outcome,omitempty"` // The only field that answers an entry_index.
+	Digests       []uint64     `protobuf:"fixed64,3,rep,packed,name=digests,proto3" json:"digests,omitempty"`                         // One per query.
+	HasOutcome    bool         `protobuf:"varint,4,opt,name=has_outcome,json=hasOutcome,proto3" json:"has_outcome,omitempty"`         // Answers an entry_index, in place of the fields above.
+	OriginNodeId  uint32       `protobuf:"varint,5,opt,name=origin_node_id,json=originNodeId,proto3" json:"origin_node_id,omitempty"` // As in CopyOrigin, or zero.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +176,13 @@ func (x *CrossCheckResponse) GetHasOutcome() bool {
 	return false
 }
 
+func (x *CrossCheckResponse) GetOriginNodeId() uint32 {
+	if x != nil {
+		return x.OriginNodeId
+	}
+	return 0
+}
+
 var File_internal_replication_replicationpb_cross_check_proto protoreflect.FileDescriptor
 
 const file_internal_replication_replicationpb_cross_check_proto_rawDesc = "" +
@@ -187,7 +195,7 @@ const file_internal_replication_replicationpb_cross_check_proto_rawDesc = "" +
 	"\aqueries\x18\x04 \x03(\fR\aqueries\x12\x1f\n" +
 	"\ventry_index\x18\x05 \x01(\x04R\n" +
 	"entryIndex\x12\x18\n" +
-	"\aoutcome\x18\x06 \x01(\x06R\aoutcome\"\xac\x01\n" +
+	"\aoutcome\x18\x06 \x01(\x06R\aoutcome\"\xd2\x01\n" +
 	"\x12CrossCheckResponse\x12;\n" +
 	"\aapplied\x18\x01 \x01(\v2!.tristore.replication.LogPositionR\aapplied\x12\x1e\n" +
 	"\n" +
@@ -195,7 +203,8 @@ const file_internal_replication_replicationpb_cross_check_proto_rawDesc = "" +
 	"generation\x12\x18\n" +
 	"\adigests\x18\x03 \x03(\x06R\adigests\x12\x1f\n" +
 	"\vhas_outcome\x18\x04 \x01(\bR\n" +
-	"hasOutcomeBAZ?github.com/tristore/tristore/internal/replication/replicationpbb\x06proto3"
+	"hasOutcome\x12$\n" +
+	"\x0eorigin_node_id\x18\x05 \x01(\rR\foriginNodeIdBAZ?github.com/tristore/tristore/internal/replication/replicationpbb\x06proto3"
 
 var (
 	file_internal_replication_replicationpb_cross_check_proto_rawDescOnce sync.Once

@@ -58,6 +58,7 @@ func (m *CrossCheckResponse) CloneVT() *CrossCheckResponse {
 	r.Applied = m.Applied.CloneVT()
 	r.Generation = m.Generation
 	r.HasOutcome = m.HasOutcome
+	r.OriginNodeId = m.OriginNodeId
 	if rhs := m.Digests; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -136,6 +137,9 @@ func (this *CrossCheckResponse) EqualVT(that *CrossCheckResponse) bool {
 		}
 	}
 	if this.HasOutcome != that.HasOutcome {
+		return false
+	}
+	if this.OriginNodeId != that.OriginNodeId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -251,6 +255,11 @@ func (m *CrossCheckResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OriginNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginNodeId))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.HasOutcome {
 		i--
 		if m.HasOutcome {
@@ -338,6 +347,9 @@ func (m *CrossCheckResponse) SizeVT() (n int) {
 	}
 	if m.HasOutcome {
 		n += 2
+	}
+	if m.OriginNodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OriginNodeId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -685,6 +697,25 @@ func (m *CrossCheckResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasOutcome = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginNodeId", wireType)
+			}
+			m.OriginNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OriginNodeId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -787,6 +787,7 @@ type SnapshotOffer struct {
 	GroupDescriptor *Descriptor            `protobuf:"bytes,4,opt,name=group_descriptor,json=groupDescriptor,proto3" json:"group_descriptor,omitempty"`
 	Applied         *LogPosition           `protobuf:"bytes,5,opt,name=applied,proto3" json:"applied,omitempty"`
 	TermHistory     *TermHistory           `protobuf:"bytes,6,opt,name=term_history,json=termHistory,proto3" json:"term_history,omitempty"`
+	Origin          *CopyOrigin            `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"` // The sender's own, if its rows are an uncompared copy.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -863,6 +864,59 @@ func (x *SnapshotOffer) GetTermHistory() *TermHistory {
 	return nil
 }
 
+func (x *SnapshotOffer) GetOrigin() *CopyOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+// CopyOrigin names the node from whose rows a replica's have descended through snapshots, until they have matched a
+// majority. It needs release.CopyOrigins.
+type CopyOrigin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyOrigin) Reset() {
+	*x = CopyOrigin{}
+	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyOrigin) ProtoMessage() {}
+
+func (x *CopyOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyOrigin.ProtoReflect.Descriptor instead.
+func (*CopyOrigin) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_wire_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CopyOrigin) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
 // SnapshotDelegation asks a follower to send a snapshot. It needs release.DelegatedSnapshots.
 type SnapshotDelegation struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -879,7 +933,7 @@ type SnapshotDelegation struct {
 
 func (x *SnapshotDelegation) Reset() {
 	*x = SnapshotDelegation{}
-	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[7]
+	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +945,7 @@ func (x *SnapshotDelegation) String() string {
 func (*SnapshotDelegation) ProtoMessage() {}
 
 func (x *SnapshotDelegation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[7]
+	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +958,7 @@ func (x *SnapshotDelegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelegation.ProtoReflect.Descriptor instead.
 func (*SnapshotDelegation) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_wire_proto_rawDescGZIP(), []int{7}
+	return file_internal_replication_replicationpb_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotDelegation) GetSender() *Sender {
@@ -952,7 +1006,7 @@ type SnapshotOfferResponse struct {
 
 func (x *SnapshotOfferResponse) Reset() {
 	*x = SnapshotOfferResponse{}
-	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[8]
+	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1018,7 @@ func (x *SnapshotOfferResponse) String() string {
 func (*SnapshotOfferResponse) ProtoMessage() {}
 
 func (x *SnapshotOfferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[8]
+	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1031,7 @@ func (x *SnapshotOfferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOfferResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotOfferResponse) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_wire_proto_rawDescGZIP(), []int{8}
+	return file_internal_replication_replicationpb_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotOfferResponse) GetIsUpToDate() bool {
@@ -1001,7 +1055,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[9]
+	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1067,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[9]
+	mi := &file_internal_replication_replicationpb_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1080,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_wire_proto_rawDescGZIP(), []int{9}
+	return file_internal_replication_replicationpb_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotChunk) GetSessionId() uint64 {
@@ -1113,7 +1167,7 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.tristore.replication.SenderR\x06sender\"o\n" +
 	"\x11BootstrapResponse\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.tristore.replication.SenderR\x06sender\x12$\n" +
-	"\x0ehas_held_group\x18\x02 \x01(\bR\fhasHeldGroup\"\xd8\x02\n" +
+	"\x0ehas_held_group\x18\x02 \x01(\bR\fhasHeldGroup\"\x92\x03\n" +
 	"\rSnapshotOffer\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.tristore.replication.SenderR\x06sender\x12\x1d\n" +
 	"\n" +
@@ -1121,7 +1175,11 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\rto_replica_id\x18\x03 \x01(\x04R\vtoReplicaId\x12K\n" +
 	"\x10group_descriptor\x18\x04 \x01(\v2 .tristore.replication.DescriptorR\x0fgroupDescriptor\x12;\n" +
 	"\aapplied\x18\x05 \x01(\v2!.tristore.replication.LogPositionR\aapplied\x12D\n" +
-	"\fterm_history\x18\x06 \x01(\v2!.tristore.replication.TermHistoryR\vtermHistory\"\xc1\x01\n" +
+	"\fterm_history\x18\x06 \x01(\v2!.tristore.replication.TermHistoryR\vtermHistory\x128\n" +
+	"\x06origin\x18\a \x01(\v2 .tristore.replication.CopyOriginR\x06origin\"%\n" +
+	"\n" +
+	"CopyOrigin\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\xc1\x01\n" +
 	"\x12SnapshotDelegation\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.tristore.replication.SenderR\x06sender\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\"\n" +
@@ -1183,7 +1241,7 @@ func file_internal_replication_replicationpb_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_replication_replicationpb_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_replication_replicationpb_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_replication_replicationpb_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_replication_replicationpb_wire_proto_goTypes = []any{
 	(MessageKind)(0),              // 0: tristore.replication.MessageKind
 	(ProofLevel)(0),               // 1: tristore.replication.ProofLevel
@@ -1194,38 +1252,40 @@ var file_internal_replication_replicationpb_wire_proto_goTypes = []any{
 	(*BootstrapRequest)(nil),      // 6: tristore.replication.BootstrapRequest
 	(*BootstrapResponse)(nil),     // 7: tristore.replication.BootstrapResponse
 	(*SnapshotOffer)(nil),         // 8: tristore.replication.SnapshotOffer
-	(*SnapshotDelegation)(nil),    // 9: tristore.replication.SnapshotDelegation
-	(*SnapshotOfferResponse)(nil), // 10: tristore.replication.SnapshotOfferResponse
-	(*SnapshotChunk)(nil),         // 11: tristore.replication.SnapshotChunk
-	(*Evidence)(nil),              // 12: tristore.replication.Evidence
-	(*Entry)(nil),                 // 13: tristore.replication.Entry
-	(*Descriptor)(nil),            // 14: tristore.replication.Descriptor
-	(*LogPosition)(nil),           // 15: tristore.replication.LogPosition
-	(*TermHistory)(nil),           // 16: tristore.replication.TermHistory
+	(*CopyOrigin)(nil),            // 9: tristore.replication.CopyOrigin
+	(*SnapshotDelegation)(nil),    // 10: tristore.replication.SnapshotDelegation
+	(*SnapshotOfferResponse)(nil), // 11: tristore.replication.SnapshotOfferResponse
+	(*SnapshotChunk)(nil),         // 12: tristore.replication.SnapshotChunk
+	(*Evidence)(nil),              // 13: tristore.replication.Evidence
+	(*Entry)(nil),                 // 14: tristore.replication.Entry
+	(*Descriptor)(nil),            // 15: tristore.replication.Descriptor
+	(*LogPosition)(nil),           // 16: tristore.replication.LogPosition
+	(*TermHistory)(nil),           // 17: tristore.replication.TermHistory
 }
 var file_internal_replication_replicationpb_wire_proto_depIdxs = []int32{
 	2,  // 0: tristore.replication.Envelope.sender:type_name -> tristore.replication.Sender
 	5,  // 1: tristore.replication.Envelope.messages:type_name -> tristore.replication.Message
 	4,  // 2: tristore.replication.Envelope.liveness:type_name -> tristore.replication.Liveness
-	12, // 3: tristore.replication.Liveness.evidence:type_name -> tristore.replication.Evidence
+	13, // 3: tristore.replication.Liveness.evidence:type_name -> tristore.replication.Evidence
 	0,  // 4: tristore.replication.Message.kind:type_name -> tristore.replication.MessageKind
-	13, // 5: tristore.replication.Message.entries:type_name -> tristore.replication.Entry
-	14, // 6: tristore.replication.Message.group_descriptor:type_name -> tristore.replication.Descriptor
-	15, // 7: tristore.replication.Message.history:type_name -> tristore.replication.LogPosition
+	14, // 5: tristore.replication.Message.entries:type_name -> tristore.replication.Entry
+	15, // 6: tristore.replication.Message.group_descriptor:type_name -> tristore.replication.Descriptor
+	16, // 7: tristore.replication.Message.history:type_name -> tristore.replication.LogPosition
 	1,  // 8: tristore.replication.Message.proof_level:type_name -> tristore.replication.ProofLevel
-	16, // 9: tristore.replication.Message.term_history:type_name -> tristore.replication.TermHistory
+	17, // 9: tristore.replication.Message.term_history:type_name -> tristore.replication.TermHistory
 	2,  // 10: tristore.replication.BootstrapRequest.sender:type_name -> tristore.replication.Sender
 	2,  // 11: tristore.replication.BootstrapResponse.sender:type_name -> tristore.replication.Sender
 	2,  // 12: tristore.replication.SnapshotOffer.sender:type_name -> tristore.replication.Sender
-	14, // 13: tristore.replication.SnapshotOffer.group_descriptor:type_name -> tristore.replication.Descriptor
-	15, // 14: tristore.replication.SnapshotOffer.applied:type_name -> tristore.replication.LogPosition
-	16, // 15: tristore.replication.SnapshotOffer.term_history:type_name -> tristore.replication.TermHistory
-	2,  // 16: tristore.replication.SnapshotDelegation.sender:type_name -> tristore.replication.Sender
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 13: tristore.replication.SnapshotOffer.group_descriptor:type_name -> tristore.replication.Descriptor
+	16, // 14: tristore.replication.SnapshotOffer.applied:type_name -> tristore.replication.LogPosition
+	17, // 15: tristore.replication.SnapshotOffer.term_history:type_name -> tristore.replication.TermHistory
+	9,  // 16: tristore.replication.SnapshotOffer.origin:type_name -> tristore.replication.CopyOrigin
+	2,  // 17: tristore.replication.SnapshotDelegation.sender:type_name -> tristore.replication.Sender
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_wire_proto_init() }
@@ -1242,7 +1302,7 @@ func file_internal_replication_replicationpb_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_wire_proto_rawDesc), len(file_internal_replication_replicationpb_wire_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
