@@ -20,15 +20,8 @@ import (
 
 var lifecycleSeedCount = flag.Uint64("lifecycle.seed-count", 1, "number of fault schedules of TestHistoryAndUploadsExpireExactlyThroughFaults")
 
-// injectFaultsWithClockOffsets crashes and isolates random nodes, while the wall clocks of each site have its offset.
-// It returns the cluster time that was reached, without the steps that control has recorded, for a rule of one day.
-func injectFaultsWithClockOffsets(f *fixture.Fixture, random *rand.Rand, siteOffsets [3]time.Duration) time.Time {
-	setOffsets := func() {
-		for site, offset := range siteOffsets {
-			f.SetClockOffset(offset, f.ListSite(site)...)
-		}
-	}
-	setOffsets()
+// injectFaults crashes and isolates random nodes. setOffsets follows each restart.
+func injectFaults(f *fixture.Fixture, random *rand.Rand, setOffsets func()) {
 	for range 2 {
 		time.Sleep(time.Duration(random.IntN(3000)) * time.Millisecond)
 		nodeIndexes := [][]int{{random.IntN(len(f.ListNodes()))}, f.ListSite(random.IntN(3)), f.ListNodes()}[random.IntN(3)]
@@ -45,6 +38,18 @@ func injectFaultsWithClockOffsets(f *fixture.Fixture, random *rand.Rand, siteOff
 		}
 	}
 	time.Sleep(45 * time.Second) // A scan that a fault interrupted reaches its timeout, and is repeated.
+}
+
+// injectFaultsWithClockOffsets is injectFaults while the wall clocks of each site have its offset.
+// It returns the cluster time that was reached, without the steps that control has recorded, for a rule of one day.
+func injectFaultsWithClockOffsets(f *fixture.Fixture, random *rand.Rand, siteOffsets [3]time.Duration) time.Time {
+	setOffsets := func() {
+		for site, offset := range siteOffsets {
+			f.SetClockOffset(offset, f.ListSite(site)...)
+		}
+	}
+	setOffsets()
+	injectFaults(f, random, setOffsets)
 	controlClient := f.Node(0).Control
 	discountedTime := controlClient.Map().Header.ClockHistory.DiscountSteps(controlClient.Now(), lifecycle.Day)
 	f.SetClockOffset(0, f.ListNodes()...)
@@ -52,8 +57,9 @@ func injectFaultsWithClockOffsets(f *fixture.Fixture, random *rand.Rand, siteOff
 	return discountedTime
 }
 
-// advanceClocksWithoutFaults simulates the elapsed time of each of offsets in turn, and then resets the cluster time.
-func advanceClocksWithoutFaults(f *fixture.Fixture, offsets []time.Duration) {
+// injectFaultsAfterElapsedTime simulates the elapsed time of each of offsets in turn, and then resets the cluster time.
+// The faults begin as soon as control has recorded an offset, so they meet the scan that it makes due.
+func injectFaultsAfterElapsedTime(f *fixture.Fixture, random *rand.Rand, offsets []time.Duration) {
 	// injectFaultsWithClockOffsets moves the boot clocks back, so the clock history can have steps after its elapsed time.
 	// Such a step prevents every expiry until the elapsed time has passed it.
 	history, bootClockLead := f.Node(0).Control.Map().Header.ClockHistory, lifecycle.Day
@@ -65,13 +71,23 @@ func advanceClocksWithoutFaults(f *fixture.Fixture, offsets []time.Duration) {
 			faults := node.Faults{ClockOffsetMs: wallOffset.Milliseconds(), BootClockOffsetMs: bootOffset.Milliseconds()}
 			fixture.RequireNoError(f.T, f.Node(nodeIndex).SetFaults(faults))
 		}
-		time.Sleep(8 * time.Second)
 	}
 	setOffsets(0, bootClockLead)
+	time.Sleep(8 * time.Second)
 	for _, offset := range offsets {
+		readElapsed := func() time.Duration { return cluster.Duration(f.Node(0).Control.Map().Header.ClockHistory.ElapsedMs) }
+		previousElapsed := readElapsed()
 		setOffsets(offset, bootClockLead+offset)
+		f.WaitUntil(func() error {
+			if increase := readElapsed() - previousElapsed; increase < time.Hour {
+				return fmt.Errorf("the elapsed time has increased by %v, expected the offset %v", increase, offset)
+			}
+			return nil
+		})
+		injectFaults(f, random, func() { setOffsets(offset, bootClockLead+offset) })
 	}
 	setOffsets(0, bootClockLead+slices.Max(offsets))
+	time.Sleep(8 * time.Second)
 	f.ResetTime()
 }
 
@@ -135,7 +151,7 @@ func runLifecycleFaults(t *testing.T, seed uint64) {
 		if listing := f.RequireSuccess(http.MethodGet, "?uploads", "").Body; strings.Count(listing, "<Upload>") != 2 {
 			t.Errorf("the listing of uploads is %s, expected 2 uploads", listing)
 		}
-		advanceClocksWithoutFaults(f, offsets)
+		injectFaultsAfterElapsedTime(f, random, offsets)
 	}
 	for _, history := range histories {
 		f.RequireContents(history.key, history.expected)
