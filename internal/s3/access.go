@@ -90,8 +90,13 @@ func (r *request) parseAuthorization() (err error) {
 		siteTimes = r.listSiteTimes()
 	}
 	if timeErr == nil || len(siteTimes) == 0 && !isPresigned {
-		r.authorization, err = sigv4.Parse(r.http, r.query, r.now())
-		return err
+		if r.authorization, err = sigv4.Parse(r.http, r.query, r.now()); err != nil || !isPresigned {
+			return err
+		}
+		return r.checkLatestSiteTime(func(now time.Time) error {
+			_, err := sigv4.Parse(r.http, r.query, now)
+			return err
+		})
 	}
 	if isPresigned {
 		siteTimes = siteTimes[max(0, len(siteTimes)-1):]
@@ -103,6 +108,18 @@ func (r *request) parseAuthorization() (err error) {
 		}
 	}
 	return timeErr
+}
+
+// checkLatestSiteTime follows the check of an expiry by the cluster time. It repeats checkExpiry with the clock of a site
+// that is later, if the cluster time may have lost an outage.
+func (r *request) checkLatestSiteTime(checkExpiry func(now time.Time) error) error {
+	if r.listSiteTimes == nil {
+		return nil
+	}
+	if siteTimes := r.listSiteTimes(); len(siteTimes) > 0 && checkExpiry(siteTimes[len(siteTimes)-1]) != nil {
+		return errSlowDown.withMessage("The request has expired by the clock of one site, and the clocks of the other two are behind the cluster time.")
+	}
+	return nil
 }
 
 // requireClusterTime precedes the check of an expiry, which the local clock alone could postpone.

@@ -1,7 +1,9 @@
 package s3
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -59,7 +61,8 @@ func (r *request) parseSessionToken() (token string, err error) {
 func (r *request) checkSessionExpiry() error {
 	timeErr := r.requireClusterTime()
 	if timeErr == nil {
-		return session.CheckExpiry(r.claims, r.now())
+		checkExpiry := func(now time.Time) error { return session.CheckExpiry(r.claims, now) }
+		return cmp.Or(checkExpiry(r.now()), r.checkLatestSiteTime(checkExpiry))
 	}
 	if siteTimes := r.listSiteTimes(); len(siteTimes) == 0 || session.CheckExpiry(r.claims, siteTimes[len(siteTimes)-1]) != nil {
 		return timeErr

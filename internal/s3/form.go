@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tristore/tristore/internal/checksum"
 	"github.com/tristore/tristore/internal/feed"
@@ -212,7 +213,8 @@ func (r *request) admitForm(fields map[string]string) (policy *formPolicy, err e
 	if policy, err = parseFormPolicy(fields["policy"]); err != nil {
 		return nil, err
 	}
-	return policy, policy.check(fields, r.now())
+	checkPolicy := func(now time.Time) error { return policy.check(fields, now) }
+	return policy, cmp.Or(checkPolicy(r.now()), r.checkLatestSiteTime(checkPolicy))
 }
 
 func (r *request) writeFormResponse(fields map[string]string, info *object.Info) error {

@@ -63,7 +63,7 @@ type Options struct {
 	IsTimeKnown func() bool
 	// IsTimeConfirmed, if set, is false while Now must not be stored.
 	IsTimeConfirmed func() bool
-	// ListSiteTimes is required with IsTimeKnown. It returns the clocks of the sites, in ascending order, while they disagree.
+	// ListSiteTimes is required with IsTimeKnown. It returns the clocks of the sites, in ascending order, while they disagree or the cluster time may have lost an outage.
 	ListSiteTimes func() []time.Time
 	// Now is the cluster time, for signature expiry and the Date header. The default is time.Now.
 	Now func() time.Time

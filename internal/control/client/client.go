@@ -89,8 +89,11 @@ type Client struct {
 	transport *rpc.Transport
 	clock     *control.Clock
 	jumps     jumpDetector
-	siteTimes atomic.Pointer[siteTimes]
-	measured  control.MeasuredTimeCarrier
+	// siteTimes count while the cluster time is unknown, and laterSiteTime afterwards.
+	siteTimes, laterSiteTime atomic.Pointer[siteTimes]
+	// laterSiteTimeAbsenceCount is the number of heartbeats since the last one that brought laterSiteTime.
+	laterSiteTimeAbsenceCount int
+	measured                  control.MeasuredTimeCarrier
 	// maxMeasuredClock carries an upper bound of the measured time. It uses the monotonic clock, so that it jumps together with clock.
 	maxMeasuredClock *control.Clock
 	// needsMapSource is set from the timeout of a call to the leader, until a response shows that the map is current.

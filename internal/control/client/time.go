@@ -75,6 +75,9 @@ func (c *Client) ReadMaxMeasuredMs() int64 {
 	return (time.Duration(c.maxMeasuredClock.ReadNs()) + time.Millisecond - 1).Milliseconds() // Rounded up.
 }
 
+// maxSiteTimeAbsenceCount is the number of heartbeats that a new leader can answer before it has the clocks of all sites.
+const maxSiteTimeAbsenceCount = 10
+
 // siteTimes holds the clocks of sites that disagree.
 type siteTimes struct {
 	timesNs    []int64
@@ -82,8 +85,13 @@ type siteTimes struct {
 }
 
 // ListSiteTimes returns the clock of each site in ascending order, if the cluster time is unknown because they disagree.
+// If that time is known but may have lost an outage, it returns the clock of the site that is furthest ahead of it.
 func (c *Client) ListSiteTimes() (times []time.Time) {
-	if received := c.siteTimes.Load(); received != nil && !c.IsTimeKnown() {
+	received := c.siteTimes.Load()
+	if c.IsTimeKnown() {
+		received = c.laterSiteTime.Load()
+	}
+	if received != nil {
 		for _, timeNs := range received.timesNs {
 			times = append(times, time.Unix(0, timeNs).Add(time.Since(received.receivedAt)))
 		}
@@ -112,6 +120,12 @@ func (c *Client) acceptTime(response *controlpb.MapResponse, sentAt time.Time) {
 	switch roundTrip := time.Since(sentAt); {
 	case roundTrip > heartbeatTimeout: // This process was paused, so the time is too imprecise for a first adjustment.
 	case response.ClusterTimeNs != 0:
+		if len(response.SiteTimesNs) > 0 {
+			c.laterSiteTime.Store(&siteTimes{timesNs: response.SiteTimesNs, receivedAt: sentAt})
+			c.laterSiteTimeAbsenceCount = 0
+		} else if c.laterSiteTimeAbsenceCount++; c.laterSiteTimeAbsenceCount > maxSiteTimeAbsenceCount {
+			c.laterSiteTime.Store(nil)
+		}
 		if response.MeasuredTimeNs != 0 {
 			c.maxMeasuredClock.SetTime(response.MeasuredTimeNs+int64(roundTrip), 0)
 		}

@@ -1794,10 +1794,12 @@ type MapResponse struct {
 	MapUpdate []byte                 `protobuf:"bytes,2,opt,name=map_update,json=mapUpdate,proto3" json:"map_update,omitempty"` // An encoded cluster.MapUpdate. The leader withholds a large one when it is busy.
 	MapSource *NodeAddress           `protobuf:"bytes,3,opt,name=map_source,json=mapSource,proto3" json:"map_source,omitempty"` // A node with a newer map, named in place of a withheld update.
 	// In the answer to a heartbeat: no group that the node maintains had a degraded or abandoned extent.
-	RepairIdle       bool                          `protobuf:"varint,4,opt,name=repair_idle,json=repairIdle,proto3" json:"repair_idle,omitempty"`
-	ClusterTimeNs    int64                         `protobuf:"fixed64,5,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"`        // In the answer to a heartbeat; zero if unknown.
-	TimeEpoch        uint64                        `protobuf:"varint,72,opt,name=time_epoch,json=timeEpoch,proto3" json:"time_epoch,omitempty"`                      // Of cluster_time_ns.
-	SiteTimesNs      []int64                       `protobuf:"fixed64,71,rep,packed,name=site_times_ns,json=siteTimesNs,proto3" json:"site_times_ns,omitempty"`      // In its place, while the sites disagree: the clock of each, in ascending order.
+	RepairIdle    bool   `protobuf:"varint,4,opt,name=repair_idle,json=repairIdle,proto3" json:"repair_idle,omitempty"`
+	ClusterTimeNs int64  `protobuf:"fixed64,5,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"` // In the answer to a heartbeat; zero if unknown.
+	TimeEpoch     uint64 `protobuf:"varint,72,opt,name=time_epoch,json=timeEpoch,proto3" json:"time_epoch,omitempty"`               // Of cluster_time_ns.
+	// In its place, while the sites disagree: the clock of each, in ascending order. Beside it, if it may have lost an
+	// outage: the latest of them, which release 0.5.0 ignores.
+	SiteTimesNs      []int64                       `protobuf:"fixed64,71,rep,packed,name=site_times_ns,json=siteTimesNs,proto3" json:"site_times_ns,omitempty"`
 	MeasuredTimeNs   int64                         `protobuf:"fixed64,140,opt,name=measured_time_ns,json=measuredTimeNs,proto3" json:"measured_time_ns,omitempty"`   // In the answer to a heartbeat: the measured time of cluster.ClockHistory, or zero.
 	RollbackExcluded bool                          `protobuf:"varint,50,opt,name=rollback_excluded,json=rollbackExcluded,proto3" json:"rollback_excluded,omitempty"` // In the answer to a heartbeat: the drives hold no extent that control has yet to allocate.
 	RightsAgeNs      *int64                        `protobuf:"varint,170,opt,name=rights_age_ns,json=rightsAgeNs,proto3,oneof" json:"rights_age_ns,omitempty"`       // In the answer to rights_only: the time since the sender's last check of its rights.

@@ -59,6 +59,8 @@ type timeSource struct {
 	measured measuredClock
 	// siteTimesNs holds the vote of each site, if the last ones established no time.
 	siteTimesNs []int64
+	// laterSiteTimeNs is the last result of listLaterSiteTime.
+	laterSiteTimeNs []int64
 	// firstVoteAt is when two sites first had a vote while the time was unknown.
 	firstVoteAt time.Time
 	// adjustedAt is when the time last followed a vote.
@@ -231,6 +233,7 @@ func (s *timeSource) followVote(m *cluster.Map) int64 {
 		return 0
 	}
 	timeNs = s.limitStepBack(timeNs, currentNs)
+	s.laterSiteTimeNs = s.listLaterSiteTime(m, wallClocks, timeNs)
 	if _, isStep := s.steps.compareTime(m.Header.GetClockHistory(), timeNs); !isStep {
 		// m can precede a reset that the time has followed.
 		s.Adjust(timeNs-int64(clockTolerance), timeNs+int64(clockTolerance), max(timeEpoch, m.Header.TimeEpoch))
@@ -257,6 +260,9 @@ func (s *timeSource) reportTime(response *controlpb.MapResponse) {
 	defer s.mutex.Unlock()
 	response.ClusterTimeNs, response.TimeEpoch = s.ReadWithEpoch()
 	response.SiteTimesNs = s.siteTimesNs
+	if response.ClusterTimeNs != 0 {
+		response.SiteTimesNs = s.laterSiteTimeNs
+	}
 	if s.measured.mayPublish() && time.Since(s.activeAt) <= maxMeasuredPause {
 		response.MeasuredTimeNs = s.readMeasuredNs()
 	}

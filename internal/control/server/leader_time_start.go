@@ -155,3 +155,22 @@ func (s *timeSource) listSiteTimes(wallClocks [][]int64) (timesNs []int64) {
 	}
 	return timesNs
 }
+
+// listLaterSiteTime returns the latest vote of wallClocks, if that is after timeNs and two sites have started far behind timeNs.
+// The cluster time may then have lost an outage, so gateways serve nothing that has expired by that vote.
+func (s *timeSource) listLaterSiteTime(m *cluster.Map, wallClocks [][]int64, timeNs int64) []int64 {
+	var slowSiteCount int
+	for _, clocks := range s.listSiteClocks(m, clockSample.extrapolateWithoutStepsNs) {
+		if time.Duration(timeNs-findMedian(clocks)) > control.MaxClockDifference {
+			slowSiteCount++
+		}
+	}
+	var latestNs int64
+	for _, clocks := range wallClocks {
+		latestNs = max(latestNs, findMedian(clocks))
+	}
+	if slowSiteCount < cluster.SiteCount-1 || time.Duration(latestNs-timeNs) <= maxClockSampleDelay {
+		return nil
+	}
+	return []int64{latestNs}
+}

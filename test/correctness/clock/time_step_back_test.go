@@ -2,10 +2,13 @@ package clock
 
 import (
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/test/correctness/fixture"
 )
 
@@ -113,6 +116,55 @@ func TestOverwriteInARepeatedSecondChangesLastModified(t *testing.T) {
 		f.RequireSuccess(http.MethodPut, "key", "")
 		if actual := f.SendRequest(1, http.MethodHead, "key", "", "If-Modified-Since", header); actual.Status != http.StatusOK {
 			t.Errorf("the date of the replaced object gave %d, expected 200", actual.Status)
+		}
+	})
+}
+
+// The two slow sites are behind the record, so the cluster time continues from that, and loses the outage.
+func TestURLThatExpiredDuringAnOutageIsRefusedByTheClockOfTheThirdSite(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const outage = 5 * time.Minute
+		var siteOffsets [cluster.SiteCount]atomic.Int64
+		f := newFixtureWithSiteClocks(t, &siteOffsets)
+		f.RequireSuccess(http.MethodPut, "key", "content")
+		signingTime := time.Now().Add(-9 * time.Minute)
+		f.Crash(f.ListNodes()...)
+		time.Sleep(outage)
+		siteOffsets[0].Store(int64(-time.Hour))
+		siteOffsets[1].Store(int64(-2 * time.Hour))
+		f.Start(f.ListNodes()...)
+		f.WaitUntilReady()
+		leaderIndex, _ := f.FindLeader(node.ControlStoreDirectory)
+		gatewayIndex := (leaderIndex + 1) % len(f.ListNodes())
+		for round := range 30 {
+			if round == 10 {
+				f.Crash(leaderIndex)
+			}
+			if status := sendPresignedGet(f, gatewayIndex, signingTime); status != http.StatusServiceUnavailable {
+				t.Fatalf("in round %d, the expired URL got %d, expected 503", round, status)
+			}
+			time.Sleep(500 * time.Millisecond)
+		}
+		if status := sendPresignedGet(f, gatewayIndex, time.Now()); status != http.StatusOK {
+			t.Errorf("a new URL got %d, expected 200", status)
+		}
+	})
+}
+
+func TestOneSiteThatRestartsAheadEndsNoURL(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var siteOffsets [cluster.SiteCount]atomic.Int64
+		f := newFixtureWithSiteClocks(t, &siteOffsets)
+		f.RequireSuccess(http.MethodPut, "key", "content")
+		f.Crash(f.ListNodes()...)
+		siteOffsets[0].Store(int64(time.Hour))
+		f.Start(f.ListNodes()...)
+		f.WaitUntilReady()
+		time.Sleep(3 * time.Second)
+		if status := sendPresignedGet(f, 0, time.Now()); status != http.StatusOK {
+			t.Errorf("a valid URL got %d, expected 200", status)
 		}
 	})
 }
