@@ -28,3 +28,4 @@ The upgrade repeats the pass of its day.
 ## Test
 
 `TestShortOutageDelaysExpiryByLessThanAnHour` and `TestEachRuleIsDelayedByItsOwnOutagesWithFewPasses`.
+On nine processes that were paused for 135 s, an object had not expired ten minutes after its deadline, and with the fix it had (one run each, with simulated days).

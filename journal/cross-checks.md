@@ -60,7 +60,7 @@ to between 0 and 950 PUT/s. It now follows the whole wait.
 
 A digest alone would miss a leader that has failed to apply a change, so every command of the whole range, every damaged command and every restart also voids the confirmed states.
 The success of a current PUT must not confirm a wrong floor, which is why the peer compares the digest and not only the result. The time floor and the writer results are not covered: a wrong one can
-change the reported time of an unconditional PUT, or apply it twice on that replica, whose reads are then contradicted.
+change the reported time of an unconditional PUT, or apply it twice on that replica, whose reads are then contradicted. [A later fix](bug-wrong-time-floor-is-not-checked.md) covers both.
 
 ## Slow peers
 
@@ -125,4 +125,4 @@ A copy of a new group's first state is exempt. With a check one second after eve
 probably because the check's entry coincided with the failure.
 
 **Cost.** Each move or replacement takes at least one check per range, which scans it on every replica, as the audit does once per `audit_period`. That is unmeasured for large stores.
-**Remains.** A lagging voter and its sender can confirm each other until the check ends, or until the next audit if the voter restarts before it.
+A lagging voter and its sender could confirm each other until the check ended, which [a later fix](bug-snapshot-confirmed-its-sender.md) prevents.

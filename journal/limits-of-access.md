@@ -12,7 +12,7 @@ The three minutes after a metadata recovery are the same case: the last records 
 
 | Further evidence | Why it is not used |
 | --- | --- |
-| The clock of the third site, if that is right | It looks the same as one site that is ahead, which would then end every URL. Gateways use the latest site only while no two agree. |
+| The clock of the third site, if that is right | It looks the same as one site that is ahead, which would then end every URL. Gateways use the latest site while no two agree and, since [a later fix](bug-url-outlived-an-outage.md), while the other two are far behind the record. |
 | The dates in signed requests | The holder of any key could end all URLs by signing with a later date. The URL's own date precedes the outage. |
 | Refusing all earlier URLs after each full restart | It turns the wrong answer of the first run into one of the second, which is the common one. |
 
