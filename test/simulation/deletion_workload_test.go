@@ -105,9 +105,9 @@ func (s *simulation) measureRequest(send func() s3client.Response) history.Opera
 	return history.Operation{Start: start, End: s.workload.recorder.Now(), Outcome: outcome}
 }
 
-// extendQuarantine lets undelete restore every deletion from now on.
+// extendQuarantine lets undelete restore every deletion from now on. feed_retention is the longest that these periods allow.
 func (s *simulation) extendQuarantine() {
-	s.changeSettings(map[string]string{"quarantine_period": "1h", "erasure_period": "24h"})
+	s.changeSettings(map[string]string{"quarantine_period": "1h", "erasure_period": "24h", "feed_retention": "10h30m"})
 	s.deletions.quarantineStart = time.Now()
 }
 
