@@ -90,11 +90,13 @@ func (r *request) parseAuthorization() (err error) {
 		siteTimes = r.listSiteTimes()
 	}
 	if timeErr == nil || len(siteTimes) == 0 && !isPresigned {
-		if r.authorization, err = sigv4.Parse(r.http, r.query, r.now()); err != nil || !isPresigned {
+		r.authorization, err = sigv4.Parse(r.http, r.query, r.now())
+		needsExpiryCheck := isTimeError(err) || err == nil && isPresigned && len(r.listLaterSiteTimes()) > 0
+		if timeErr != nil || !needsExpiryCheck {
 			return err
 		}
-		return r.checkLatestSiteTime(func(now time.Time) error {
-			_, err := sigv4.Parse(r.http, r.query, now)
+		return r.checkExpiry(func(now time.Time) (err error) {
+			r.authorization, err = sigv4.Parse(r.http, r.query, now)
 			return err
 		})
 	}
@@ -103,20 +105,38 @@ func (r *request) parseAuthorization() (err error) {
 	}
 	for _, now := range siteTimes {
 		r.authorization, err = sigv4.Parse(r.http, r.query, now)
-		if _, isSkewed := errors.AsType[*sigv4.ClockSkewError](err); !isSkewed && !errors.Is(err, sigv4.ErrExpired) {
+		if !isTimeError(err) {
 			return err
 		}
 	}
 	return timeErr
 }
 
-// checkLatestSiteTime follows the check of an expiry by the cluster time. It repeats checkExpiry with the clock of a site
-// that is later, if the cluster time may have lost an outage.
-func (r *request) checkLatestSiteTime(checkExpiry func(now time.Time) error) error {
+func isTimeError(err error) bool {
+	if err == nil {
+		return false
+	}
+	_, isSkewed := errors.AsType[*sigv4.ClockSkewError](err)
+	return isSkewed || errors.Is(err, sigv4.ErrExpired)
+}
+
+func (r *request) listLaterSiteTimes() []time.Time {
 	if r.listSiteTimes == nil {
 		return nil
 	}
-	if siteTimes := r.listSiteTimes(); len(siteTimes) > 0 && checkExpiry(siteTimes[len(siteTimes)-1]) != nil {
+	return r.listSiteTimes()
+}
+
+// checkExpiry returns the result of check for the cluster time, which must be known. It returns SlowDown instead if
+// this gateway's clock may have jumped past the expiry, or the cluster time may have lost an outage in which that passed.
+func (r *request) checkExpiry(check func(now time.Time) error) error {
+	if check(r.now()) != nil {
+		if r.isTimeConfirmed != nil && !r.isTimeConfirmed() {
+			return errSlowDown.withMessage("This gateway cannot check the date of the request until control has confirmed its time.")
+		}
+		return check(r.now()) // Control may have corrected the time meanwhile.
+	}
+	if siteTimes := r.listLaterSiteTimes(); len(siteTimes) > 0 && check(siteTimes[len(siteTimes)-1]) != nil {
 		return errSlowDown.withMessage("The request has expired by the clock of one site, and the clocks of the other two are behind the cluster time.")
 	}
 	return nil

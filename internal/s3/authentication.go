@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -61,8 +60,7 @@ func (r *request) parseSessionToken() (token string, err error) {
 func (r *request) checkSessionExpiry() error {
 	timeErr := r.requireClusterTime()
 	if timeErr == nil {
-		checkExpiry := func(now time.Time) error { return session.CheckExpiry(r.claims, now) }
-		return cmp.Or(checkExpiry(r.now()), r.checkLatestSiteTime(checkExpiry))
+		return r.checkExpiry(func(now time.Time) error { return session.CheckExpiry(r.claims, now) })
 	}
 	if siteTimes := r.listSiteTimes(); len(siteTimes) == 0 || session.CheckExpiry(r.claims, siteTimes[len(siteTimes)-1]) != nil {
 		return timeErr

@@ -213,8 +213,7 @@ func (r *request) admitForm(fields map[string]string) (policy *formPolicy, err e
 	if policy, err = parseFormPolicy(fields["policy"]); err != nil {
 		return nil, err
 	}
-	checkPolicy := func(now time.Time) error { return policy.check(fields, now) }
-	return policy, cmp.Or(checkPolicy(r.now()), r.checkLatestSiteTime(checkPolicy))
+	return policy, r.checkExpiry(func(now time.Time) error { return policy.check(fields, now) })
 }
 
 func (r *request) writeFormResponse(fields map[string]string, info *object.Info) error {

@@ -117,7 +117,14 @@ func (r *request) writeSTSError(response *apiError) {
 
 // checkCaller authenticates the request, and then requires authorize.
 func (c *stsCall) checkCaller(authorize func() error) (err error) {
-	if c.authorization, err = sigv4.ParseSTS(c.http, c.body, c.now()); err != nil {
+	parse := func(now time.Time) (err error) {
+		c.authorization, err = sigv4.ParseSTS(c.http, c.body, now)
+		return err
+	}
+	if err = parse(c.now()); isTimeError(err) {
+		err = c.checkExpiry(parse)
+	}
+	if err != nil {
 		return err
 	}
 	if err := c.checkAccess(func(secretKey string) error { return c.verifier.Verify(&c.authorization, c.http, c.query, secretKey) }); err != nil {
