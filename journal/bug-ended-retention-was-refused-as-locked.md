@@ -33,7 +33,7 @@ and counted only the part of an outage after the retention's start.
 A leader that has paused records the measured time from before the pause.
 
 The model lost its allowance for outages, so it accepts no 403 more than its 2 s of clock error after the date. It does not bound how long `SlowDown` lasts, except that its final deletions must succeed.
-`TestRetentionThatAnOutageExtendsIsRefusedWithItsRemainder` and the tests of steps and failovers bound that. A test with a deletion every 100 ms during a failover detected the old code in only one of four runs, and was dropped.
+`TestRetentionThatAnOutageExtendsIsRefusedWithItsRemainder` and the tests of steps and failovers bound that, and `TestRandomFaultsDelayARetentionOnlyByTheOutagesOfTwoSites` does for random faults (12 seeds passed). A test with a deletion every 100 ms during a failover detected the old code in only one of four runs, and was dropped.
 
 ## The other direction
 

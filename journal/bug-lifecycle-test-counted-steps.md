@@ -41,3 +41,8 @@ The manual now states the delay. A pass runs at midnight of the cluster time, wh
 `TestOutageDelaysExpiryByItsDurationInWholeDays` checks the stated delay.
 All 16 seeds passed twice. In seeds 1, 7, 9 and 14, and once in seed 6, no round counted toward the rules, so the test took the second path. Seeds 6, 7 and 9 were not traced.
 With rules that count steps as age, seed 14 and the test of the delay both fail.
+
+## Later changes
+
+The second path no longer omits the faults. It waits until control has recorded each offset as elapsed time, and then injects the same kinds of fault, so every seed requires an exact expiry through faults. All 16 seeds passed once.
+The delay of a day [was fixed](bug-short-outage-delays-expiry-by-a-day.md). That fix also rules out the first guess above, because a pass now counts for the day that its clock history allows. The unexplained run of seed 14 has not recurred.

@@ -26,6 +26,7 @@ The first test covered only the record, because its nodes ignored the leader.
 ## Fix
 
 - A node keeps its own value unless the leader is behind it, or more than 4 s ahead, as after a suspension of that node.
+- A node that has just started gets the value of the other nodes. The first fix omitted that, so each rolling restart after a jump still added 0.5 s.
 - The record holds what the nodes of two sites have reported, without extrapolation. The clock history, which also holds the present offset, counts less those 4 s.
 - The time by which a deletion is judged leads that confirmed value by at most the margin, however often the leader's clock jumps.
 
@@ -36,12 +37,13 @@ Control now commits its record every second, in place of every 2 s, which keeps 
 
 ## Test
 
-`TestShortJumpsOfSuccessiveLeadersStayWithinTheRetentionMargin` runs 20 leaders with the nodes' real carrier, and with the jump at five points of the term.
+`TestShortJumpsOfSuccessiveLeadersStayWithinTheRetentionMargin` runs 20 leaders with the nodes' real carrier, and with the jump at different points of the term.
+Its first version gave each leader a new clock history, whose offset limited the nodes, and so passed with parts of the fix removed.
 
 No fault moves the monotonic clock of a real process, but moving every boot clock back is the same relative change. On nine processes, after 14 jumps of 0.45 s with a change of the leader after each,
 a retention ended 3.9 s before its date by the boot clocks, and with the fix 2.0 s after it (one run each).
 
 ## What remains
 
-A node that starts has only the leader's value. If most nodes of two sites start during the term of a leader whose clock has jumped, they inherit what is left of that jump, normally at most 0.5 s.
-The margin covers four such terms.
+After a restart of all nodes, only the leader's clock runs until they have their first value, a few seconds later. A jump in that interval is inherited, less the outage and the age of the record, which are lost.
+The uptime clocks of two sites that both jump within one heartbeat look like elapsed time.

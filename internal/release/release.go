@@ -187,6 +187,9 @@ const NodeWitnesses = Release050
 // witness.ExchangeCounters, and what a store's state records of both.
 const AsyncWitnesses = Release060
 
+// CopyOrigins adds the origin of a snapshot's rows to a replica's state, to snapshot offers and to the answers of cross-checks.
+const CopyOrigins = Release060
+
 // VoterReverts adds the record of the absent cell members whose replacements can still be reverted.
 const VoterReverts = Release050
 

@@ -126,3 +126,17 @@ func (s *timeSource) recordMeasuredTime(m *cluster.Map, next *clusterpb.ClockHis
 		next.MeasuredMs, next.MeasuredOffsetMs = time.Duration(measuredNs).Milliseconds(), time.Duration(timeNs-measuredNs).Milliseconds()
 	}
 }
+
+// limitFirstMeasuredTime follows reportTime. A node keeps the first measured time that it receives, so that is the one
+// of the other nodes, without any lead of this leader.
+func (s *timeSource) limitFirstMeasuredTime(m *cluster.Map, heartbeat *controlpb.HeartbeatRequest, response *controlpb.MapResponse) {
+	if heartbeat.MeasuredTimeNs != 0 || response.MeasuredTimeNs == 0 {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	carriedNs := chooseClusterTime(s.listSiteClocks(m, clockSample.extrapolateMeasuredTimeNs), response.MeasuredTimeNs)
+	if time.Duration(response.MeasuredTimeNs-carriedNs) <= clusterpb.MaxMeasuredLead { // Otherwise too few nodes have that time.
+		response.MeasuredTimeNs = min(response.MeasuredTimeNs, carriedNs)
+	}
+}

@@ -111,6 +111,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *controlpb.Heartb
 	}
 	response, err := l.offerUpdate(ctx, m, request.MapVersion, request.NeedsMapSource)
 	l.timeSource.reportTime(response)
+	l.timeSource.limitFirstMeasuredTime(m, request, response)
 	response.RollbackExcluded = l.sequenceCheck.hasPassed.Load()
 	busyMaintainers := l.busyMaintainers.Load()
 	response.RepairIdle = busyMaintainers != nil && !(*busyMaintainers)[nodeID]

@@ -25,14 +25,9 @@ type jumpModel struct {
 func (j *jumpModel) readTrueTime() time.Time { return time.Now().Add(-j.lag) }
 
 func (j *jumpModel) startTerm() {
-	var measuredMs int64
-	if j.timeSource != nil {
-		record, _ := j.buildTimeRecord(j.clusterMap)
-		measuredMs = max(record.MeasuredMs, j.clusterMap.Header.ClockHistory.GetReachedMeasuredMs())
-	}
-	j.timeModel = newTimeModel(control.NewClock(time.Now), 0, j.readTrueTime().Add(-time.Minute))
-	j.clusterMap.Header.ClusterVersion = uint32(release.MeasuredTime)
-	j.startMeasuredClock(int64(cluster.Duration(measuredMs)))
+	record, _ := j.buildTimeRecord(j.clusterMap)
+	j.timeSource = newTimeSource(j.Clock, 0, int64(cluster.Duration(record.TimeMs)))
+	j.startMeasuredClock(int64(cluster.Duration(max(record.MeasuredMs, j.clusterMap.Header.ClockHistory.GetReachedMeasuredMs()))))
 }
 
 func (j *jumpModel) runRounds(roundCount int) {
@@ -41,9 +36,10 @@ func (j *jumpModel) runRounds(roundCount int) {
 		for nodeID := range j.clusterMap.Nodes {
 			heartbeat, response, carrier := buildExactHeartbeat(j.readTrueTime()), new(controlpb.MapResponse), &j.carriers[nodeID-1]
 			bootClock := time.Duration(heartbeat.GetBootClockNs()) - time.Hour
-			heartbeat.MeasuredTimeNs = carrier.ReadNs(bootClock)
+			heartbeat.ClusterTimeNs, heartbeat.MeasuredTimeNs = j.ReadNs(), carrier.ReadNs(bootClock)
 			j.recordHeartbeat(j.clusterMap, nodeID, heartbeat)
-			if j.reportTime(response); response.MeasuredTimeNs != 0 {
+			j.reportTime(response)
+			if j.limitFirstMeasuredTime(j.clusterMap, heartbeat, response); response.MeasuredTimeNs != 0 {
 				carrier.Accept(response.MeasuredTimeNs, 0, bootClock)
 			}
 		}
@@ -77,6 +73,15 @@ func TestShortJumpsOfSuccessiveLeadersStayWithinTheRetentionMargin(t *testing.T)
 		"the nodes receive the jump":      func(j *jumpModel) { j.runRounds(20); j.jump(1500 * time.Millisecond); j.runRounds(20) },
 		"the jump precedes any heartbeat": func(j *jumpModel) { j.jump(1900 * time.Millisecond); j.runRounds(20) },
 		"no heartbeat follows the jump":   func(j *jumpModel) { j.jump(1900 * time.Millisecond) },
+		"every node restarts after the jump": func(j *jumpModel) {
+			j.runRounds(10)
+			j.jump(1500 * time.Millisecond)
+			for i := range j.carriers {
+				j.runRounds(4)
+				j.carriers[i] = control.MeasuredTimeCarrier{}
+			}
+			j.runRounds(4)
+		},
 		"random jumps": func(j *jumpModel) {
 			j.runRounds(random.IntN(12))
 			j.jump(time.Duration(random.IntN(1500)) * time.Millisecond)
@@ -85,8 +90,8 @@ func TestShortJumpsOfSuccessiveLeadersStayWithinTheRetentionMargin(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				j := &jumpModel{t: t}
-				j.startTerm()
+				j := &jumpModel{timeModel: newTimeModel(control.NewClock(time.Now), 0, time.Now().Add(-time.Minute)), t: t}
+				j.clusterMap.Header.ClusterVersion = uint32(release.MeasuredTime)
 				j.runRounds(20)
 				for range 20 {
 					j.startTerm()

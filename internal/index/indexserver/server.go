@@ -145,7 +145,7 @@ func Open(config Config) (*Server, error) {
 		DropsForeignLocalRows: func() bool { return config.Source.Map().Supports(release.OwnBucketRows) },
 		AsyncWitnesses:        config.AsyncWitnesses,
 		DelegatesSnapshots:    func() bool { return config.Source.Map().Supports(release.DelegatedSnapshots) },
-		RecordsCopyOrigins:    func() bool { return config.Source.Map().Supports(release.Release060) },
+		RecordsCopyOrigins:    func() bool { return config.Source.Map().Supports(release.CopyOrigins) },
 		MaxProposalWait:       maxProposalWait, Logger: config.Logger, Registerer: config.Registerer, FaultHook: config.FaultHook,
 	})
 	if err != nil {
