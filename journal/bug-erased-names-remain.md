@@ -26,6 +26,7 @@ The purge of clear secrets took any earlier purge for its own. It now has a sepa
 If a metadata recovery brings back objects of a bucket whose row was dropped, the bucket belongs to `root`, as it did after 100 later deletions.
 
 **Tests.** `TestRequestedErasureLeavesNoNameOfADeletedBucket`, `TestShortestAcceptedErasurePeriodIsMet` and `TestStoredResultsNameNoBucketAfterTheUpgrade`.
+On nine processes of 0.5.0, 11 files had the name of a deleted bucket. After a rolling upgrade and an erasure, none had. `undelete` restored an object of a dropped bucket during that erasure, and a metadata recovery after it returned every version.
 
 ## Range boundaries
 
@@ -57,6 +58,8 @@ A mistake in any of these loses or resurrects objects, which is worse than the b
 | Location | State |
 | --- | --- |
 | The failed keys of a replication | They leave its record also while its target is down (`TestOutageKeepsNoDeletedKeyInFailureList`). |
+| The error of a replication | It names a key only while that is retried, and an outage of the target replaces it. That was read in the code. |
+| The position of a scan | It is a whole key, and stays while an outage of the target stalls the scan. That was read in the code, and is not fixed. `erase status` lists every replication as not covered. |
 | The key of the first dangling entry | It stays in the header until the next audit of its range. An erasure after that audit now removes it from control's files. |
 | A control store that was set aside | It is not deleted, because nothing proves that control has all of its commits. |
 | Logs | They go to standard error, and the cluster does not store them. |

@@ -31,6 +31,11 @@ Keys that are derived for one day would only shorten the exposure, and the gatew
 That is Amazon's behavior. Its user guide says: "You can't use a bucket policy to prevent deletions or transitions by an S3 Lifecycle rule. For example, even if your bucket policy denies all actions for all principals,
 your S3 Lifecycle configuration still functions as normal." Its reference of PutBucketLifecycleConfiguration advises denying `s3:PutLifecycleConfiguration`, as this manual does.
 
+## Notifications continue despite a Deny
+
+On Amazon S3, the service itself publishes them, with a right that the policy of the queue, topic or function grants. Its guide ("Granting permissions to publish event notification messages to a destination") asks for no
+right in the bucket's policy. That was read, not tried there. Here, the owner removes the rule or an administrator the destination.
+
 ## One owner could create all 10,000 buckets
 
 That was neither impossible to fix nor Amazon's behavior, and [is fixed](bug-one-owner-takes-all-buckets.md).
