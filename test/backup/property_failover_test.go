@@ -135,8 +135,7 @@ func (m *model) applyFinalDeletions() {
 }
 
 // findDifferenceAfterFailovers permits the versions of the other bucket, in any position that changes no current version.
-// isRevived means that only the source has the key deleted.
-func (m *model) findDifferenceAfterFailovers(key string, present, restored []string, isRevived bool) string {
+func (m *model) findDifferenceAfterFailovers(key string, present, restored []string, isSourceDeleted, isDeleted bool) string {
 	isPresent := func(number int) bool {
 		return slices.ContainsFunc(present, func(description string) bool { return parseWrite(description) == number })
 	}
@@ -156,7 +155,7 @@ func (m *model) findDifferenceAfterFailovers(key string, present, restored []str
 			return "has a deleted version"
 		}
 	}
-	if isRevived && m.replicatesMarkers && (len(present) > 0 || m.heldWrites[numbers[len(numbers)-1]]) {
+	if isSourceDeleted && !isDeleted && m.replicatesMarkers && (len(present) > 0 || m.heldWrites[numbers[len(numbers)-1]]) {
 		return "is not deleted"
 	}
 	if len(present) == 0 {
@@ -164,7 +163,7 @@ func (m *model) findDifferenceAfterFailovers(key string, present, restored []str
 	}
 	// Only a newer version of the same bucket, or one that the source has deleted, may follow the source's newest one.
 	newest, last := parseWrite(present[len(present)-1]), numbers[len(numbers)-1]
-	if last != newest && (isPresent(last) && !m.isUndeleted[key] || !m.heldWrites[last] && m.writers[last] != m.writers[newest] && m.writers[last] != m.bucket && !isRevived) {
+	if last != newest && (isPresent(last) && !m.isUndeleted[key] || !m.heldWrites[last] && m.writers[last] != m.writers[newest] && m.writers[last] != m.bucket && !isSourceDeleted) {
 		return "has another current version"
 	}
 	return ""

@@ -348,7 +348,7 @@ func (m *model) findDifference(key string, present, restored []string) string {
 	case isDeleted && !isSourceDeleted:
 		return "is deleted"
 	case m.hasFailovers:
-		return m.findDifferenceAfterFailovers(key, present, restored, isSourceDeleted && !isDeleted)
+		return m.findDifferenceAfterFailovers(key, present, restored, isSourceDeleted, isDeleted)
 	case !isSubsequence(numbers, m.writes[key]):
 		return "has another order, or a version twice"
 	case m.replicatesMarkers && isSourceDeleted && !isDeleted:
