@@ -10,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/test/correctness/fixture"
+	"github.com/tristore/tristore/test/knownissue"
 )
 
 func TestRestartWithClocksBehindRevivesNoExpiredURL(t *testing.T) {
@@ -165,6 +166,23 @@ func TestOneSiteThatRestartsAheadEndsNoURL(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		if status := sendPresignedGet(f, 0, time.Now()); status != http.StatusOK {
 			t.Errorf("a valid URL got %d, expected 200", status)
+		}
+	})
+}
+
+// No clock shows the length of the outage. See journal/bug-url-outlived-an-outage.md.
+func TestURLThatExpiredDuringAnOutageIsRefusedIfAllClocksAreBehind(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the expired URL got 200`})
+	synctest.Test(t, func(t *testing.T) {
+		f, restartNodes := fixture.NewWithRestarts(t)
+		f.RequireSuccess(http.MethodPut, "key", "content")
+		signingTime := time.Now().Add(-9 * time.Minute)
+		f.Crash(f.ListNodes()...)
+		time.Sleep(5 * time.Minute)
+		restartNodes(-time.Hour)
+		if status := sendPresignedGet(f, 0, signingTime); status == http.StatusOK {
+			t.Errorf("the expired URL got %d, expected a refusal", status)
 		}
 	})
 }
