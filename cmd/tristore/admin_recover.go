@@ -292,6 +292,9 @@ func printRecoveryResult(output io.Writer, name string, result *recovery.Result)
 	for _, stripe := range result.UndecodableStripes {
 		fmt.Fprintf(output, "  WARNING: the log's %s is undecodable, so any write after the recovery point may be lost.\n", stripe)
 	}
+	if !result.LateChange.IsZero() {
+		fmt.Fprintf(output, "  WARNING: the log was late from %s on, so any write after the recovery point may be lost.\n", result.LateChange.Format(time.RFC3339))
+	}
 	for _, gap := range result.Gaps {
 		fmt.Fprintf(output, "  WARNING: the log has a gap, so writes may be lost for the keys %s.\n", gap)
 	}

@@ -29,7 +29,7 @@ var (
 const probeTimeout = 15 * time.Second
 
 // recoveryAccess lists shard files and reads those of recovery extents. It uses the directories directly,
-// because drives open only after control has a leader. It never writes.
+// because drives open only after control has a leader. It writes only the records of late logs.
 type recoveryAccess struct {
 	directories []drivefs.FS
 	// listedDrives maps the ID of each drive whose superblock was read to its drivefs.FS.
@@ -44,6 +44,7 @@ type recoveryAccess struct {
 func ServeRecoveryAccess(transport *rpc.Transport, directories []drivefs.FS) {
 	access := &recoveryAccess{directories: directories}
 	inventoryMethod.Handle(transport, access.listInventory)
+	recordLateLogMethod.Handle(transport, access.recordLateLog)
 	readRecoveryMethod.HandleWithPayload(transport, access.readBlocks)
 }
 
@@ -130,12 +131,13 @@ func (a *recoveryAccess) listInventory(ctx context.Context, request *drivepb.Inv
 			continue
 		}
 		files, counts, err := selectShardFiles(filesystem, request)
-		if err != nil {
+		lateLogs, listErr := listLateLogs(filesystem)
+		if err != nil || listErr != nil {
 			continue
 		}
 		a.listedDrives.Store(loaded.driveID, filesystem)
 		inventory.Drives = append(inventory.Drives,
-			&drivepb.DriveInventory{DriveId: loaded.driveID, ClusterId: loaded.clusterID, Files: files, SlotFileCounts: counts})
+			&drivepb.DriveInventory{DriveId: loaded.driveID, ClusterId: loaded.clusterID, Files: files, SlotFileCounts: counts, LateLogs: lateLogs})
 	}
 	return inventory, nil
 }

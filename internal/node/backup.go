@@ -24,6 +24,8 @@ func (n *Node) newBackupServices() {
 		Schema:           backup.IndexSchema,
 		Transport:        n.Transport,
 		Clock:            n.Control,
+		Nodes:            n.cluster.BuildMapNodes(),
+		GetClusterID:     n.identity.ClusterID,
 		MaxBufferedBytes: cmp.Or(n.environment.ChangeBufferBytes, int(n.divideMemory(changeBufferDivisor))),
 	}
 	n.indexBackup = backup.NewService(common)

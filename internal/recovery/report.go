@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/drive/drivepb"
+	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
 )
 
@@ -19,6 +22,8 @@ type Result struct {
 	Gaps []string `json:"gaps,omitempty"`
 	// UndecodableStripes lists the stripes of the log that may hold changes after Point, of any key.
 	UndecodableStripes []string `json:"undecodable_stripes,omitempty"`
+	// LateChange, unless it is zero, is the time of a change from Point on that the log lacked for longer than cluster.MaxRecoveryPointAge.
+	LateChange time.Time `json:"late_change,omitzero"`
 	// LostAccessKeyCount counts the access keys that the key files of the control node could not decrypt.
 	LostAccessKeyCount uint64 `json:"lost_access_key_count,omitempty"`
 	// MayMixHistories reports that some rows can belong to the history that was discarded after a contradiction.
@@ -31,7 +36,20 @@ type Result struct {
 	hasUnreportedGroups bool
 }
 
-func (r *Result) isLogIncomplete() bool { return r != nil && len(r.Gaps)+len(r.UndecodableStripes) > 0 }
+func (r *Result) isLogIncomplete() bool {
+	return r != nil && (len(r.Gaps)+len(r.UndecodableStripes) > 0 || !r.LateChange.IsZero())
+}
+
+// addLateLogs sets LateChange from the records of store, once Point is final.
+func (r *Result) addLateLogs(store string, lateLogs []*drivepb.LateLog) {
+	for _, late := range lateLogs {
+		changeTime := time.UnixMilli(cluster.DiscardFutureTime(late.ChangeMs, time.Now().UnixMilli())).UTC()
+		// The margin covers the delay of the apply and the error of the replica's cluster time.
+		if late.Store == store && !r.Point.IsZero() && changeTime.Add(backup.LogInterval).After(r.Point) && changeTime.After(r.LateChange) {
+			r.LateChange = changeTime
+		}
+	}
+}
 
 // Report is the outcome of Recover. A store that had its quorum has no result.
 type Report struct {

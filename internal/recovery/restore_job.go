@@ -107,8 +107,10 @@ func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, err
 		defer mutex.Unlock()
 		return fmt.Sprintf("%d %s rows are restored", result.RowCount+rowCount, job.store)
 	}
+	err = c.runStep(describe, calls.Wait)
+	result.addLateLogs(job.store, job.inventory.LateLogs)
 	// The survivors can be judged only after a history is selected.
-	if err = c.runStep(describe, calls.Wait); len(fork.Heads) > 0 && (err == nil || isRefusal(err)) {
+	if len(fork.Heads) > 0 && (err == nil || isRefusal(err)) {
 		return result, fork
 	}
 	return result, err

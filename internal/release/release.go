@@ -88,6 +88,9 @@ const RecordedOutputs = Release060
 // SurveyedLogs adds the flag of a deletion state without which a quarantine waits for the leaders of the index to show a current log.
 const SurveyedLogs = Release060
 
+// LateLogRecords adds the method drive.RecordLateLog, and its files.
+const LateLogRecords = Release060
+
 // QuarantineHolds adds the holds of running undelete commands to the header.
 const QuarantineHolds = Release060
 

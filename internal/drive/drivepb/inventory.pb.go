@@ -133,6 +133,7 @@ type DriveInventory struct {
 	ClusterId      uint64                 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Files          []*ShardFile           `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	SlotFileCounts []*SlotFileCount       `protobuf:"bytes,4,rep,name=slot_file_counts,json=slotFileCounts,proto3" json:"slot_file_counts,omitempty"` // They include the files that are not selected. Release 0.3.0 sends none.
+	LateLogs       []*LateLog             `protobuf:"bytes,5,rep,name=late_logs,json=lateLogs,proto3" json:"late_logs,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -195,6 +196,74 @@ func (x *DriveInventory) GetSlotFileCounts() []*SlotFileCount {
 	return nil
 }
 
+func (x *DriveInventory) GetLateLogs() []*LateLog {
+	if x != nil {
+		return x.LateLogs
+	}
+	return nil
+}
+
+// LateLog records that a change was still not in the change log after 10 s. It needs release.LateLogRecords.
+type LateLog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"` // Only in a request.
+	Store         string                 `protobuf:"bytes,2,opt,name=store,proto3" json:"store,omitempty"`                            // "index" or "control".
+	ChangeMs      int64                  `protobuf:"varint,3,opt,name=change_ms,json=changeMs,proto3" json:"change_ms,omitempty"`     // The cluster time of the change.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateLog) Reset() {
+	*x = LateLog{}
+	mi := &file_internal_drive_drivepb_inventory_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateLog) ProtoMessage() {}
+
+func (x *LateLog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_drive_drivepb_inventory_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateLog.ProtoReflect.Descriptor instead.
+func (*LateLog) Descriptor() ([]byte, []int) {
+	return file_internal_drive_drivepb_inventory_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LateLog) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *LateLog) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *LateLog) GetChangeMs() int64 {
+	if x != nil {
+		return x.ChangeMs
+	}
+	return 0
+}
+
 // SlotFileCount is the number of shard files that a drive has for one slot of a placement group.
 type SlotFileCount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -207,7 +276,7 @@ type SlotFileCount struct {
 
 func (x *SlotFileCount) Reset() {
 	*x = SlotFileCount{}
-	mi := &file_internal_drive_drivepb_inventory_proto_msgTypes[3]
+	mi := &file_internal_drive_drivepb_inventory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -219,7 +288,7 @@ func (x *SlotFileCount) String() string {
 func (*SlotFileCount) ProtoMessage() {}
 
 func (x *SlotFileCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_drive_drivepb_inventory_proto_msgTypes[3]
+	mi := &file_internal_drive_drivepb_inventory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -232,7 +301,7 @@ func (x *SlotFileCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotFileCount.ProtoReflect.Descriptor instead.
 func (*SlotFileCount) Descriptor() ([]byte, []int) {
-	return file_internal_drive_drivepb_inventory_proto_rawDescGZIP(), []int{3}
+	return file_internal_drive_drivepb_inventory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SlotFileCount) GetGroupId() uint32 {
@@ -266,13 +335,19 @@ const file_internal_drive_drivepb_inventory_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12\x19\n" +
 	"\bdrive_id\x18\x03 \x01(\x06R\adriveId\"C\n" +
 	"\tInventory\x126\n" +
-	"\x06drives\x18\x01 \x03(\v2\x1e.tristore.drive.DriveInventoryR\x06drives\"\xc4\x01\n" +
+	"\x06drives\x18\x01 \x03(\v2\x1e.tristore.drive.DriveInventoryR\x06drives\"\xfa\x01\n" +
 	"\x0eDriveInventory\x12\x19\n" +
 	"\bdrive_id\x18\x01 \x01(\x06R\adriveId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12/\n" +
 	"\x05files\x18\x03 \x03(\v2\x19.tristore.drive.ShardFileR\x05files\x12G\n" +
-	"\x10slot_file_counts\x18\x04 \x03(\v2\x1d.tristore.drive.SlotFileCountR\x0eslotFileCounts\"]\n" +
+	"\x10slot_file_counts\x18\x04 \x03(\v2\x1d.tristore.drive.SlotFileCountR\x0eslotFileCounts\x124\n" +
+	"\tlate_logs\x18\x05 \x03(\v2\x17.tristore.drive.LateLogR\blateLogs\"[\n" +
+	"\aLateLog\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
+	"\x05store\x18\x02 \x01(\tR\x05store\x12\x1b\n" +
+	"\tchange_ms\x18\x03 \x01(\x03R\bchangeMs\"]\n" +
 	"\rSlotFileCount\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x1d\n" +
@@ -291,23 +366,25 @@ func file_internal_drive_drivepb_inventory_proto_rawDescGZIP() []byte {
 	return file_internal_drive_drivepb_inventory_proto_rawDescData
 }
 
-var file_internal_drive_drivepb_inventory_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_drive_drivepb_inventory_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_drive_drivepb_inventory_proto_goTypes = []any{
 	(*InventoryRequest)(nil), // 0: tristore.drive.InventoryRequest
 	(*Inventory)(nil),        // 1: tristore.drive.Inventory
 	(*DriveInventory)(nil),   // 2: tristore.drive.DriveInventory
-	(*SlotFileCount)(nil),    // 3: tristore.drive.SlotFileCount
-	(*ShardFile)(nil),        // 4: tristore.drive.ShardFile
+	(*LateLog)(nil),          // 3: tristore.drive.LateLog
+	(*SlotFileCount)(nil),    // 4: tristore.drive.SlotFileCount
+	(*ShardFile)(nil),        // 5: tristore.drive.ShardFile
 }
 var file_internal_drive_drivepb_inventory_proto_depIdxs = []int32{
 	2, // 0: tristore.drive.Inventory.drives:type_name -> tristore.drive.DriveInventory
-	4, // 1: tristore.drive.DriveInventory.files:type_name -> tristore.drive.ShardFile
-	3, // 2: tristore.drive.DriveInventory.slot_file_counts:type_name -> tristore.drive.SlotFileCount
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 1: tristore.drive.DriveInventory.files:type_name -> tristore.drive.ShardFile
+	4, // 2: tristore.drive.DriveInventory.slot_file_counts:type_name -> tristore.drive.SlotFileCount
+	3, // 3: tristore.drive.DriveInventory.late_logs:type_name -> tristore.drive.LateLog
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_drive_drivepb_inventory_proto_init() }
@@ -322,7 +399,7 @@ func file_internal_drive_drivepb_inventory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_drive_drivepb_inventory_proto_rawDesc), len(file_internal_drive_drivepb_inventory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

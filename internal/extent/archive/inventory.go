@@ -36,6 +36,8 @@ type Inventory struct {
 	DriveIDs map[uint64]bool
 	// SlotFileCounts has an entry for each listed drive.
 	SlotFileCounts map[drive.Address][]*drivepb.SlotFileCount
+	// LateLogs holds the records of all listed drives.
+	LateLogs []*drivepb.LateLog
 }
 
 // ListInventory asks the storage nodes for their files of the given kinds, on the drives of clusterID, whose
@@ -71,9 +73,10 @@ func ListInventory(ctx context.Context, drives *drive.Client, nodeIDs []uint32, 
 	return inventory
 }
 
-func (i Inventory) addDrive(address drive.Address, listed *drivepb.DriveInventory) {
+func (i *Inventory) addDrive(address drive.Address, listed *drivepb.DriveInventory) {
 	i.DriveIDs[listed.DriveId] = true
 	i.SlotFileCounts[address] = listed.SlotFileCounts
+	i.LateLogs = append(i.LateLogs, listed.LateLogs...)
 	for _, file := range listed.Files {
 		i.Shards[file.ExtentId] = append(i.Shards[file.ExtentId], drive.Shard{Address: address, ExtentID: file.ExtentId, Slot: int(file.Slot)})
 	}

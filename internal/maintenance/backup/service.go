@@ -36,6 +36,9 @@ type Config struct {
 	Schema    Schema
 	Transport *rpc.Transport
 	Clock     maintenance.Clock
+	// Nodes are those of the cluster file. Like GetClusterID, they are known without control.
+	Nodes        []*clusterpb.Node
+	GetClusterID func() uint64
 	// Cipher is set for control, and nil for the index.
 	Cipher *SecretCipher
 	// MaxBufferedBytes bounds the changes that wait for the log, in memory and in the store.
@@ -137,6 +140,7 @@ func (s *Service) Run(ctx context.Context, host *replication.Host) {
 	jobs.Go(func() {
 		s.repeatStep(ctx, "write checkpoints", s.checkpointWakeups, func() error { return s.writeCheckpoints(ctx, host) })
 	})
+	jobs.Go(func() { s.recordLateLogs(ctx) })
 	if s.config.Schema.Store == IndexStore { // Control has no changes while it is unavailable.
 		jobs.Go(func() {
 			s.repeatStep(ctx, "allocate spare log extents", nil, func() error { return s.logWriter.RefillSpares(ctx, s.config.Clock.Now()) })
