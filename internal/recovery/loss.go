@@ -12,6 +12,7 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
+	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/replication/election"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
 )
@@ -41,6 +42,10 @@ func (c *Client) findLostSpans(declared declaration, store string, surveyed surv
 	undecidedIDs := slices.DeleteFunc(c.listStoreNodeIDs(store), func(nodeID uint32) bool { return !isUndecided(nodeID) })
 	for _, assignment := range surveyed.assignNewestDescriptors() {
 		descriptor := assignment.Candidate
+		// The replicas that have already retired are not listed, and their stores would count as running members.
+		if store == backup.IndexStore && isSuperseded(c.control.Map().Header, descriptor) {
+			descriptor = nil
+		}
 		isAbandoned := func(nodeID uint32) bool {
 			return slices.Contains(declared.abandonedNodeIDs, nodeID) || surveyed.hasAbandonedReplica(nodeID, assignment)
 		}
@@ -61,6 +66,13 @@ func (c *Client) findLostSpans(declared declaration, store string, surveyed surv
 		lost = append(lost, assignment.Span)
 	}
 	return lost, nil
+}
+
+// isSuperseded reports whether each replica of descriptor, which may be nil, retires once its node has header.
+func isSuperseded(header *clusterpb.Header, descriptor *replication.Descriptor) bool {
+	return descriptor != nil && slices.ContainsFunc(header.GetRecoveredSpans(), func(span *clusterpb.RecoveredSpan) bool {
+		return span.Incarnation > replication.GetIncarnation(descriptor.Generation) && backup.GetKeySpan(descriptor).Overlaps(&backuppb.KeySpan{Start: span.StartKey, End: span.EndKey})
+	})
 }
 
 // checkGateways fails if a gateway may still use the old groups. That is possible if the nodes that are declared lost

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -72,6 +73,23 @@ func TestSupersededControlServesNoGateway(t *testing.T) {
 			})
 		})
 	}
+}
+
+// One old voter is cut off, so it alone still lists its replica. The others have retired theirs, and form no quorum with it.
+func TestRecoveryRestoresKeysWhoseSupersededReplicasHaveNotAllRetired(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := fixture.NewWithRoles(t, fixture.RolesWithoutIndex, fixture.RolesWithoutIndex, fixture.RolesWithoutIndex, fixture.IndexRole, fixture.IndexRole, fixture.IndexRole)
+		time.Sleep(fixture.MaxLostWrites)
+		voters := f.ListReplicaHolders(node.IndexStoreDirectory)
+		keys := recoverAndRemount(f, 0, voters, func() {
+			f.Network.Partition(f.ListNodeIDs(voters[0]), f.ListNodeIDs(slices.DeleteFunc(f.ListNodes(), func(nodeIndex int) bool { return nodeIndex == voters[0] })...))
+		})
+		time.Sleep(5 * time.Second)
+		_, err := f.RecoverMetadata()
+		fixture.RequireNoError(t, err)
+		f.RequireKeys(0, keys, nil)
+	})
 }
 
 // The old voters reach each other and the gateway, but not control, so they get no map.
