@@ -434,6 +434,15 @@ func TestPreallocationIsReleasedByTrimAndWhenIdle(t *testing.T) {
 	})
 }
 
+func TestTrimmedBlocksDoNotReturnAfterAPowerLoss(t *testing.T) {
+	runWithFixture(t, 1, func(f *fixture) {
+		f.requireError(f.appendBlocks(0, 10), nil)
+		f.requireError(f.Client.Trim(f.Context(), f.shard, 8), nil)
+		f.restartOn(f.node.Memory.CrashClone())
+		f.requireFiles(drive.ShardFile{ExtentID: f.shard.ExtentID, BlockCount: 8})
+	})
+}
+
 func TestThrottledRepairDoesNotDelayAppendsToSameFile(t *testing.T) {
 	runWithFixture(t, 1, func(f *fixture) {
 		f.Source.UpdateSettings(func(settings *clusterpb.Settings) { settings.RepairBytesPerSecond = drive.BlockSize })

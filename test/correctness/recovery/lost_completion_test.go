@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/testcluster"
@@ -39,6 +41,41 @@ func TestRecoveryListsALostCompletion(t *testing.T) {
 		fixture.RequireNoError(t, err)
 		if len(uploads) != 1 || uploads[0].Key != address.Key || uploads[0].UploadID != uploadID || uploads[0].Bytes != 4 {
 			t.Errorf("listed %+v, expected only upload %s of key %s with 4 bytes", uploads, uploadID, address.Key)
+		}
+	})
+}
+
+// The first page of 1,000 uploads ends within the uploads of one key.
+func TestRecoveryListsTheIncompleteUploadsOfEveryPage(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := fixture.New(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		keys := slices.Concat(slices.Repeat([]string{"a"}, 998), slices.Repeat([]string{"b"}, 4), []string{"c"})
+		store, uploadIDs := f.Node(0).Store, make([]string, len(keys))
+		var writes errgroup.Group
+		writes.SetLimit(100)
+		for position, key := range keys {
+			writes.Go(func() (err error) {
+				if uploadIDs[position], err = store.CreateUpload(t.Context(), f.ToAddress(key), object.Upload{}); err != nil || key == "a" {
+					return err
+				}
+				_, err = store.PutPart(t.Context(), f.ToAddress(key), uploadIDs[position], 1, object.Content{Body: fixture.Body{Reader: strings.NewReader("part")}, Size: 4})
+				return err
+			})
+		}
+		fixture.RequireNoError(t, writes.Wait())
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		_, err := client.Recover(t.Context()) // It gives the client its map.
+		fixture.RequireNoError(t, err)
+		uploads, err := client.ListIncompleteUploads(t.Context())
+		fixture.RequireNoError(t, err)
+		var actual []string
+		for _, upload := range uploads {
+			actual = append(actual, upload.UploadID)
+		}
+		if expected := uploadIDs[slices.Index(keys, "b"):]; !slices.Equal(slices.Sorted(slices.Values(actual)), slices.Sorted(slices.Values(expected))) {
+			t.Errorf("listed the uploads %v, expected those with a part: %v", actual, expected)
 		}
 	})
 }
