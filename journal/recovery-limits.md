@@ -16,6 +16,9 @@ They cannot be salvaged, because a data key that could be read without its index
 
 A range whose last links are lost looks like an idle one for a minute, the interval of idle links. The printed recovery point is the time of the last link that was read, so it is right in both cases.
 
+That argument was incomplete. A right recovery point does not tell the operator whether anything was acknowledged after it, and the command exited with 0 after a stall of any length. A leader now [records a stall](bug-recovery-did-not-report-a-stalled-log.md) on the data drives.
+Two cases remain without a warning: a leader that serves while it reaches no data drive, and a last stripe that was written and then vanished from every drive. In both, the drives are the same as if the range had stopped at its last link, so no reader can tell.
+
 ## A fork inside a gap
 
 Take a log that ends at some state, has a gap, and continues at a later position. In one execution the buffer has overflowed. In another, the voters were restored to an earlier state, and have written past that position in the gap.
@@ -23,5 +26,8 @@ Take a log that ends at some state, has a gap, and continues at a later position
 
 A writer could add the digest that its own history had at the end of the earlier links, but it does not know where that is: the restored voters never saw those links, and a gap can also be a stripe that was lost after its write.
 It would have to repeat the digest of every entry since the oldest retained checkpoint in each link, or keep them through an overflow, whose purpose is to bound that space.
+
+A writer could narrow the case of an overflow, by keeping the digests at the start of its gap. That proves one history if the log ends at one of them. Otherwise the writer may only have missed what its predecessor logged, and the reader knows no more than before.
+So the exposure cannot be closed, and the report would be the same.
 
 `recover` reports the gap with its keys and interval, and exits with 2. The checkpoint that follows each overflow ends the exposure, because the rows then come from one history.
