@@ -15,11 +15,11 @@ The status lists the lost keys, each with a node that still holds it. `master-ke
 While no key is active, the finding names the node with a copy, and `master-key create` refuses to replace that copy.
 
 `damaged` scans the envelopes of all versions, parts and uploads while a key is lost, and lists those that need it. If it finds none, it records that in the header of control, which ends the finding
-and the objection of `master-key verify`. A recovery clears the record. Reading each row by itself would have needed no new field in the index's protocol, but one request per version.
+and the objection of `master-key verify`. `audit` makes the same scan, lists the same objects, and fails. A recovery clears the record. Reading each row by itself would have needed no new field in the index's protocol, but one request per version.
 
 ## Test
 `TestMasterKeyCommandsRefuseAFileThatLacksAPendingOrLostKey`, `TestGatewayEncryptsNothingUnderALostMasterKey`, `TestLostMasterKeyIsReportedUntilItsObjectsAreReplaced`.
 
 ## Cost and limits
-The scan and the record need cluster version 7. Before it, `damaged` says that its list is incomplete. `audit` still checks only the locators.
+The scan and the record need cluster version 7. Before it, `damaged` says that its list is incomplete.
 If `undelete` restores such an object after the finding has ended, the finding returns only with the next `damaged`.

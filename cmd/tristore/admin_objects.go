@@ -91,12 +91,20 @@ func newAuditCommand(flags *adminFlags) *cobra.Command {
 		print: func(output io.Writer, report adminapi.AuditReport) {
 			fmt.Fprintf(output, "%d keys refer to %s; %d dangling entries\n", report.KeyCount, formatBytes(report.ReferencedBytes), report.DanglingCount)
 			printFaults(output, report.Dangling)
+			if len(report.Undecryptable) > 0 {
+				fmt.Fprintf(output, "%d objects need a lost master key\n", len(report.Undecryptable))
+				printFaults(output, report.Undecryptable)
+			}
+			if report.IsUndecryptableTruncated {
+				fmt.Fprintln(output, "the scan for the objects of a lost master key is incomplete; there may be more")
+			}
 			if report.SuspectExtentCount > 0 {
 				fmt.Fprintf(output, "%d extents may be undecodable; 'tristore admin damaged' lists their unreadable objects\n", report.SuspectExtentCount)
 			}
 		},
 		checkResult: func(report adminapi.AuditReport) error {
-			return buildResultError(report.DanglingCount > 0, exitCritical, "the index has dangling entries")
+			return cmp.Or(buildResultError(report.DanglingCount > 0, exitCritical, "the index has dangling entries"),
+				buildResultError(len(report.Undecryptable) > 0, exitCritical, "objects need a lost master key"))
 		},
-	}.attach(flags, &cobra.Command{Use: "audit", Short: "Scan the whole index for entries that refer to no stored record"})
+	}.attach(flags, &cobra.Command{Use: "audit", Short: "Scan the whole index for entries that refer to no stored record, or to a lost master key"})
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/s3/sigv4"
 	"github.com/tristore/tristore/internal/testcluster"
@@ -63,6 +64,20 @@ func TestDamagedListsAnObjectWithoutAnyShard(t *testing.T) {
 		report := call(f, adminapi.ListDamaged, adminapi.Empty{})
 		if !slices.ContainsFunc(report.Objects, func(fault adminapi.ObjectFault) bool { return fault.Key == "key-0" && fault.VersionID == "" }) {
 			f.t.Errorf("the report is %+v, expected key-0", report)
+		}
+	})
+}
+
+func TestAuditCountsNoIntactOpenExtentAsSuspect(t *testing.T) {
+	runCluster(t, testcluster.Options{}, func(f *fixture) {
+		f.damageShards(f.listShards("key-0"), (*drivefs.Memory).Remove)
+		control := f.Node(0).Control
+		request := cluster.AllocationRequest{WriterID: 1, Count: len(control.Map().Groups), PreferredGroups: control.Map().ListGroupIDs()}
+		if _, err := control.AllocateExtents(f.t.Context(), request); err != nil {
+			f.t.Fatal(err)
+		}
+		if actual := call(f, adminapi.Audit, adminapi.Empty{}).SuspectExtentCount; actual != 1 {
+			f.t.Errorf("%d extents are suspect, expected 1", actual)
 		}
 	})
 }

@@ -28,8 +28,13 @@ func (s *Service) auditIndex(ctx context.Context, _ adminapi.Empty) (adminapi.Au
 	if err != nil {
 		return report, err
 	}
-	isSuspect, err := callWithTimeout(ctx, s.findDamagedExtents)
-	report.SuspectExtentCount = len(isSuspect)
+	var lost adminapi.DamageReport
+	if err := s.addObjectsOfLostKeys(ctx, &lost); err != nil {
+		return report, fmt.Errorf("list the objects of lost master keys: %w", err)
+	}
+	report.Undecryptable, report.IsUndecryptableTruncated = lost.Objects, lost.Truncated
+	suspects, err := callWithTimeout(ctx, s.findDamagedExtents)
+	report.SuspectExtentCount = suspects.damagedCount
 	return report, err
 }
 
@@ -75,7 +80,7 @@ func (s *Service) listDamagedObjects(ctx context.Context, _ adminapi.Empty) (adm
 	if err := s.checkRangesReadable(ctx); err != nil {
 		return report, err
 	}
-	isSuspect, err := callWithTimeout(ctx, s.findDamagedExtents)
+	suspects, err := callWithTimeout(ctx, s.findDamagedExtents)
 	if err != nil {
 		return report, err
 	}
@@ -90,11 +95,11 @@ func (s *Service) listDamagedObjects(ctx context.Context, _ adminapi.Empty) (adm
 	if err := s.addObjectsOfLostKeys(ctx, &report); err != nil {
 		return report, fmt.Errorf("list the objects of lost master keys: %w", err)
 	}
-	report.ExtentCount = len(isSuspect)
-	if report.ExtentCount == 0 {
+	report.ExtentCount = suspects.damagedCount
+	if len(suspects.isSuspect) == 0 {
 		return report, nil
 	}
-	extentIDs := slices.Sorted(maps.Keys(isSuspect))
+	extentIDs := slices.Sorted(maps.Keys(suspects.isSuspect))
 	for cursor := []byte(nil); ; {
 		keys, err := callWithTimeout(ctx, func(ctx context.Context) (keys []*indexpb.KeyReferences, err error) {
 			keys, cursor, err = s.Index.ScanReferences(ctx, cursor, scanPageSize, extentIDs...)
@@ -104,7 +109,7 @@ func (s *Service) listDamagedObjects(ctx context.Context, _ adminapi.Empty) (adm
 			return report, fmt.Errorf("scan the index: %w", err)
 		}
 		for _, key := range keys {
-			faults, err := s.checkKey(ctx, key, isSuspect)
+			faults, err := s.checkKey(ctx, key, suspects.isSuspect)
 			if err != nil {
 				return report, err
 			}
@@ -149,12 +154,20 @@ func (s *Service) checkKey(ctx context.Context, key *indexpb.KeyReferences, isSu
 	return s.listObjectFaults(ctx, index.Key{BucketID: key.BucketId, Name: key.Key}, func(locator *clusterpb.Locator) string { return reasons[getRecordID(locator)] })
 }
 
+// suspectExtents are those whose records must be read.
+type suspectExtents struct {
+	// isSuspect has every open extent of a group with a damaged one, because its row need not show the same damage.
+	isSuspect map[uint64]bool
+	// damagedCount counts those whose own rows show that they may be undecodable.
+	damagedCount int
+}
+
 // findDamagedExtents returns the extents that may have unreadable records. Only a read can tell, because a
 // record of an undecodable stripe may lie on drives that remain.
-func (s *Service) findDamagedExtents(ctx context.Context) (map[uint64]bool, error) {
+func (s *Service) findDamagedExtents(ctx context.Context) (suspectExtents, error) {
 	current, err := s.takeControlSnapshot(ctx)
 	if err != nil {
-		return nil, err
+		return suspectExtents{}, err
 	}
 	var query cluster.ExtentQuery
 	for group, class := range current.IterateClasses() {
@@ -165,17 +178,23 @@ func (s *Service) findDamagedExtents(ctx context.Context) (map[uint64]bool, erro
 			query.GroupIDs = append(query.GroupIDs, group.Id)
 		}
 	}
-	damaged := map[uint64]bool{}
-	return damaged, cluster.VisitExtents(ctx, s.Control, query, func(row *clusterpb.Extent) error {
-		group := current.Groups[cluster.ExtentGroupID(row.Id)]
-		online := current.FindOnlineSlots(group)
-		switch geometry := erasure.Geometry(row.Geometry); {
+	suspects := suspectExtents{isSuspect: map[uint64]bool{}}
+	err = cluster.VisitExtents(ctx, s.Control, query, func(row *clusterpb.Extent) error {
+		group, geometry := current.Groups[cluster.ExtentGroupID(row.Id)], erasure.Geometry(row.Geometry)
+		switch {
 		case row.State == clusterpb.Extent_OPEN:
-			damaged[row.Id] = true
+			suspects.isSuspect[row.Id] = true
+			if row.BlockCount == 0 {
+				geometry = erasure.DefaultGeometry(len(group.DriveIds))
+			}
 		case row.State == clusterpb.Extent_QUARANTINED || row.BlockCount == 0 && !row.Unrecoverable:
-		case row.Unrecoverable || geometry.Margin(online.Subtract(row.MissingSlots())) < 0:
-			damaged[row.Id] = true
+			return nil
+		}
+		if row.Unrecoverable || geometry.Margin(current.FindOnlineSlots(group).Subtract(row.MissingSlots())) < 0 {
+			suspects.isSuspect[row.Id] = true
+			suspects.damagedCount++
 		}
 		return nil
 	})
+	return suspects, err
 }

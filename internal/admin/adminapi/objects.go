@@ -139,6 +139,9 @@ type AuditReport struct {
 	Dangling        []ObjectFault `json:"dangling"`
 	// SuspectExtentCount counts the extents that have a row but may be undecodable. ListDamaged returns their keys.
 	SuspectExtentCount int `json:"suspect_extent_count"`
+	// Undecryptable lists the versions and uploads whose master key is lost.
+	Undecryptable            []ObjectFault `json:"undecryptable,omitempty"`
+	IsUndecryptableTruncated bool          `json:"undecryptable_truncated,omitempty"`
 }
 
 // UploadUsage counts incomplete multipart uploads.

@@ -91,6 +91,9 @@ func TestLostMasterKeyIsReportedUntilItsObjectsAreReplaced(t *testing.T) {
 			if isReported := slices.Contains(f.ListFindingIDs(), "MASTER_KEY_LOST"); !slices.Equal(keys, expected) || isReported != (len(expected) > 0) {
 				t.Fatalf("the damaged keys are %q and MASTER_KEY_LOST is reported: %t, expected the keys %q", keys, isReported, expected)
 			}
+			if audit, err := fixture.CallAdmin(f, 0, adminapi.Audit, adminapi.Empty{}); err != nil || !slices.Equal(audit.Undecryptable, report.Objects) {
+				t.Fatalf("the audit lists %+v with error %v, expected %+v", audit.Undecryptable, err, report.Objects)
+			}
 			return report.Objects
 		}
 		requireDamagedKeys("upload", "first", "second")
