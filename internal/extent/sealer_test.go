@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/extenttest"
@@ -59,9 +62,11 @@ func TestRecoverySealDecisions(t *testing.T) {
 		"no stripe, one site down":                   {threeSites, nil, all.InSite(1), erasure.SlotSet{}, undecided, erasure.SlotSet{}},
 		"no stripe, one site replaced":               {threeSites, nil, set(), all.InSite(1), 0, all.InSite(1)},
 		"complete stripes":                           {threeSites, []erasure.SlotSet{all, all}, erasure.SlotSet{}, erasure.SlotSet{}, 2, erasure.SlotSet{}},
-		"decodable tail is kept":                     {threeSites, []erasure.SlotSet{all, independent}, set(), set(), 2, all.Subtract(independent)},
+		"decodable tail is kept":                     {threeSites, []erasure.SlotSet{all, independent}, set(), set(), 2, set()},
+		"tail after a gap in one of its slots":       {threeSites, []erasure.SlotSet{all.Without(2), independent}, set(), set(), 2, set(2)},
+		"tail without an unreachable slot":           {threeSites, []erasure.SlotSet{all, independent}, set(11), set(), 2, set(11)},
 		"tail in dependent slots is dropped":         {threeSites, []erasure.SlotSet{all, erasure.AllSlots(7)}, set(), set(), 1, set()},
-		"Reed-Solomon tail is kept":                  {reedSolomon, []erasure.SlotSet{all, erasure.AllSlots(6)}, erasure.SlotSet{}, erasure.SlotSet{}, 2, all.Subtract(erasure.AllSlots(6))},
+		"Reed-Solomon tail is kept":                  {reedSolomon, []erasure.SlotSet{all, erasure.AllSlots(6)}, erasure.SlotSet{}, erasure.SlotSet{}, 2, set()},
 		"undecodable tail is dropped":                {threeSites, []erasure.SlotSet{all, erasure.AllSlots(5)}, erasure.SlotSet{}, erasure.SlotSet{}, 1, erasure.SlotSet{}},
 		"stripe after a dropped one":                 {threeSites, []erasure.SlotSet{all, set(1), all}, erasure.SlotSet{}, erasure.SlotSet{}, 1, erasure.SlotSet{}},
 		"gaps in different slots":                    {threeSites, []erasure.SlotSet{all.Without(0), all.Without(1), all}, erasure.SlotSet{}, erasure.SlotSet{}, 3, set(0, 1)},
@@ -71,7 +76,7 @@ func TestRecoverySealDecisions(t *testing.T) {
 		"replaced slots do not block":                {threeSites, []erasure.SlotSet{all, erasure.AllSlots(5)}, erasure.SlotSet{}, set(10, 11), 1, set(10, 11)},
 		"lost stripe keeps its successors":           {threeSites, []erasure.SlotSet{all.Without(0), all}, erasure.SlotSet{}, all.Subtract(erasure.AllSlots(6)), 2, all.Subtract(erasure.AllSlots(6)).Union(set(0))},
 		"no stripe, half of the slots replaced":      {threeSites, nil, erasure.SlotSet{}, all.InSite(2).Union(set(7, 10)), 0, all.InSite(2).Union(set(7, 10))},
-		"two sites":                                  {twoSites, []erasure.SlotSet{twoSites.Slots(), set(1, 5), set(4, 5)}, all.InSite(0), erasure.SlotSet{}, 2, twoSites.Slots().Subtract(set(1, 5))},
+		"two sites":                                  {twoSites, []erasure.SlotSet{twoSites.Slots(), set(1, 5), set(4, 5)}, all.InSite(0), erasure.SlotSet{}, 2, set()},
 		"two sites, one of them down":                {twoSites, []erasure.SlotSet{twoSites.Slots().Without(2)}, all.InSite(1).With(5), erasure.SlotSet{}, undecided, erasure.SlotSet{}},
 		"two sites, one of them replaced":            {twoSites, []erasure.SlotSet{twoSites.Slots().Without(2)}, set(5), all.InSite(1), 1, all.InSite(1).Union(set(2, 5))},
 		"two sites, header only on unavailable site": {twoSites, []erasure.SlotSet{twoSites.Slots()}, all.InSite(1), all.InSite(2), undecided, erasure.SlotSet{}},
@@ -96,6 +101,11 @@ func TestRecoverySealDecisions(t *testing.T) {
 				extenttest.RequireEqual(t, "missing slots", row.MissingSlots(), test.expectedMissingSet)
 				if test.expectedStripes > 0 {
 					extenttest.RequireEqual(t, "geometry", erasure.Geometry(row.Geometry), test.geometry)
+					for slot := range test.geometry.Slots().Subtract(row.MissingSlots()).All() {
+						states, err := f.Client.Verify(t.Context(), drive.ClassRepair, f.locateShard(extentID, slot), 0, row.BlockCount)
+						extenttest.RequireNoError(t, err)
+						extenttest.RequireEqual(t, fmt.Sprintf("validity of slot %d, which is not missing", slot), states.AllValid(), true)
+					}
 				}
 			})
 		})
@@ -189,6 +199,23 @@ func TestUnacknowledgedTailIsCompletedBeforeItEntersSeal(t *testing.T) {
 		entries, err := f.scanExtent(f.startReader(readerConfig{}), extentID)
 		extenttest.RequireNoError(t, err)
 		extenttest.RequireEqual(t, "entry count", len(entries), 2)
+	})
+}
+
+func TestSlotThatRefusesTheUnitOfAnUnacknowledgedTailStaysMissing(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		geometry := erasure.DefaultGeometry(12)
+		extentID, _ := f.abandonExtent(geometry, erasure.AllSlots(12), geometry.DataSlots())
+		slot := slices.Collect(geometry.ParitySlots().All())[0]
+		f.Nodes[slot].Memory.InjectErrors(func(operation drivefs.Operation, name string) error {
+			if operation == drivefs.OperationWrite && name == drive.ShardFilePath(extentID, slot) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		row, err := seal.New(f.dependencies).Seal(t.Context(), extentID)
+		extenttest.RequireNoError(t, err)
+		extenttest.RequireEqual(t, "missing slots", row.MissingSlots(), erasure.SlotSetOf(slot))
 	})
 }
 

@@ -78,7 +78,7 @@ func (s *Sealer) Seal(ctx context.Context, extentID uint64) (*clusterpb.Extent, 
 	if waitErr != nil && !seal.IsProvisional {
 		return nil, waitErr
 	}
-	a.completeStripes(ctx, seal, partial)
+	seal.MissingSlots = seal.MissingSlots.Subtract(a.completeStripes(ctx, seal, partial.stripes).Subtract(partial.otherMissing))
 	if row, err = a.recordSeal(ctx, seal); err == nil && row.State == clusterpb.Extent_OPEN {
 		return nil, waitErr
 	}
@@ -86,7 +86,7 @@ func (s *Sealer) Seal(ctx context.Context, extentID uint64) (*clusterpb.Extent, 
 }
 
 // findSeal surveys the blocks after prefix, and returns the results of blockSurvey.findSeal.
-func (a *attempt) findSeal(ctx context.Context, prefix cluster.Seal) (cluster.Seal, []partialStripe, error) {
+func (a *attempt) findSeal(ctx context.Context, prefix cluster.Seal) (cluster.Seal, partialStripes, error) {
 	survey := a.surveyShards(ctx, prefix)
 	if a.row.HasProvisionalSeal {
 		survey.provisionalEnd = &a.row.BlockCount
@@ -132,24 +132,33 @@ func (a *attempt) findFormerHolders(ctx context.Context, block uint32) erasure.S
 
 // completeStripes writes the missing units of stripes that are about to enter the seal with little or
 // no margin. Nothing refers to such a stripe, but its loss after the seal would make the extent
-// impossible to scan. After a failure the slot is left to repair, which the seal tells about it anyway.
-func (a *attempt) completeStripes(ctx context.Context, seal cluster.Seal, partial []partialStripe) {
+// impossible to scan. It returns the slots that have synced every unit that they lacked; the others are left to repair.
+func (a *attempt) completeStripes(ctx context.Context, seal cluster.Seal, partial []partialStripe) (completed erasure.SlotSet) {
 	unitReader := reader.New(reader.Config{Dependencies: a.dependencies, Background: true})
 	defer unitReader.Close()
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	row := &clusterpb.Extent{Id: seal.ExtentID, Geometry: seal.Geometry, BlockCount: seal.BlockCount}
+	hasFailed := make([]bool, len(a.shards))
 	for _, stripe := range partial {
+		completed = completed.Union(stripe.lacking)
 		extent.RunForSlots(stripe.lacking, func(slot int) {
 			unit, _, err := unitReader.RecoverUnit(ctx, a.class, row, slot, stripe.start)
 			if err == nil {
 				err = a.dependencies.Drives.WriteRepair(ctx, a.class, a.shards[slot], stripe.start, rpc.Payload{Bytes: unit})
 			}
 			if err != nil {
+				hasFailed[slot] = true
 				a.dependencies.Logger.Debug("unacknowledged stripe was not completed", "shard", a.shards[slot], "block", stripe.start, "error", err)
 			}
 		})
 	}
+	for slot := range completed.All() {
+		if hasFailed[slot] {
+			completed = completed.Without(slot)
+		}
+	}
+	return completed
 }
 
 // fenceShards sets a.fenced and a.fileLengths. It fails if the writer could still acknowledge a stripe.

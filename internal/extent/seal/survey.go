@@ -128,6 +128,13 @@ type partialStripe struct {
 	lacking erasure.SlotSet // Slots that answered and do not have the whole unit.
 }
 
+// partialStripes are those of one seal.
+type partialStripes struct {
+	stripes []partialStripe
+	// otherMissing has the missing slots of the seal that would lack blocks even with the units of stripes.
+	otherMissing erasure.SlotSet
+}
+
 // stripeEvidence combines the evidence of the blocks of one stripe.
 type stripeEvidence struct {
 	header   format.UnitHeader // Zero if no drive has one. The decision is then not decisionKeep.
@@ -149,7 +156,7 @@ type stripeEvidence struct {
 // If a stripe must wait for drives, the error is ErrSealUndecided. The seal is then provisional, and ends before
 // the first undecodable stripe that was unacknowledged unless a drive was rolled back. If that position is unknown,
 // IsProvisional is not set, and the seal is void.
-func (s *blockSurvey) findSeal(extentID uint64, reader sealReader) (seal cluster.Seal, partial []partialStripe, waitErr error) {
+func (s *blockSurvey) findSeal(extentID uint64, reader sealReader) (seal cluster.Seal, partial partialStripes, waitErr error) {
 	seal = s.prefix
 	seal.ExtentID = extentID
 	geometries := erasure.GroupGeometries(len(s.states))
@@ -159,12 +166,13 @@ func (s *blockSurvey) findSeal(extentID uint64, reader sealReader) (seal cluster
 		}
 		stripe, err := s.findNextStripe(seal.BlockCount, geometries, reader)
 		if err != nil {
-			return cluster.Seal{}, nil, fmt.Errorf("%w: extent %#x: %w", extent.ErrSealUndecided, extentID, err)
+			return cluster.Seal{}, partialStripes{}, fmt.Errorf("%w: extent %#x: %w", extent.ErrSealUndecided, extentID, err)
 		}
 		if s.provisionalEnd != nil && *s.provisionalEnd == seal.BlockCount {
 			stripe.mayBeDurable, stripe.mayBeLost = false, false
 		}
 		header := stripe.header
+		var lacking erasure.SlotSet
 		if stripe.decision == decisionWait {
 			waitErr = cmp.Or(waitErr, fmt.Errorf("%w: stripe at block %d of extent %#x is in slots %v, and slots %v are unreachable",
 				extent.ErrSealUndecided, seal.BlockCount, extentID, stripe.complete, stripe.awaited))
@@ -177,16 +185,18 @@ func (s *blockSurvey) findSeal(extentID uint64, reader sealReader) (seal cluster
 			seal.MayBeLost = stripe.isDestroyed || stripe.mayBeLost && seal.BlockCount == 0
 			return seal, partial, waitErr
 		case header.BlockCount == 0:
-			return cluster.Seal{}, nil, waitErr
+			return cluster.Seal{}, partialStripes{}, waitErr
 		case stripe.isPartial:
-			partial = append(partial, partialStripe{header.StripeBlock, header.Geometry.Slots().Subtract(stripe.complete.Union(s.unreachable).Union(s.lost))})
+			lacking = header.Geometry.Slots().Subtract(stripe.complete.Union(s.unreachable).Union(s.lost))
+			partial.stripes = append(partial.stripes, partialStripe{header.StripeBlock, lacking})
 		}
 		if header.StripeBlock != seal.BlockCount {
-			stripe.complete = erasure.SlotSet{} // The seal now includes a lost stripe.
+			stripe.complete, lacking = erasure.SlotSet{}, erasure.SlotSet{} // The seal now includes a lost stripe.
 		}
 		seal.Geometry = uint32(header.Geometry)
 		seal.BlockCount = header.StripeBlock + header.BlockCount
 		seal.MissingSlots = seal.MissingSlots.Union(header.Geometry.Slots().Subtract(stripe.complete))
+		partial.otherMissing = partial.otherMissing.Union(header.Geometry.Slots().Subtract(stripe.complete.Union(lacking)))
 	}
 }
 
