@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -397,6 +398,27 @@ func TestStripeThatFullDrivesRefuseLeavesOnlyFilesOfEmptyExtents(t *testing.T) {
 			extenttest.RequireEqual(t, "state", row.State, clusterpb.Extent_SEALED)
 			extenttest.RequireEqual(t, "sealed length", row.BlockCount, 0)
 		}
+	})
+}
+
+func TestWriteBesideOneFullSiteWaitsForABriefFaultOfAnother(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		for slot := range erasure.AllSlots(12).InSite(0).All() {
+			f.updateDrive(f.Nodes[slot].Address().DriveID, func(entity *clusterpb.Drive) { entity.Full = true })
+		}
+		writer := f.startWriter(writerConfig{})
+		f.writeRecords(writer, 1000)
+		endTime := time.Now().Add(2 * time.Second)
+		for slot := range erasure.AllSlots(12).InSite(1).All() {
+			f.Nodes[slot].Memory.InjectErrors(func(operation drivefs.Operation, _ string) error {
+				if operation == drivefs.OperationWrite && time.Now().Before(endTime) {
+					return syscall.EMFILE
+				}
+				return nil
+			})
+		}
+		_, err := f.startWrite(writer.NewUpload(), 1000)()
+		extenttest.RequireNoError(t, err)
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/peerhealth"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -289,7 +290,7 @@ func (p *extentPool) chooseGroups(clusterMap *cluster.Map) (cluster.AllocationRe
 		isAnyFull = isAnyFull || penalties[id] == extent.NoSpacePenalty
 	}
 	bestPenalty := extent.FindAcceptablePenalty(slices.Collect(maps.Values(penalties)))
-	if bestPenalty == extent.UnwritablePenalty && isAnyFull {
+	if bestPenalty == extent.UnwritablePenalty && isAnyFull && !p.hasGroupWithSpace(clusterMap) {
 		return request, extent.NoSpacePenalty
 	}
 	for id, penalty := range penalties {
@@ -303,6 +304,27 @@ func (p *extentPool) chooseGroups(clusterMap *cluster.Map) (cluster.AllocationRe
 		request.AvoidedGroups = append(request.AvoidedGroups, slices.Concat(p.preferredGroups[:]...)...)
 	}
 	return request, bestPenalty
+}
+
+// hasGroupWithSpace reports whether some group would be writable if its online drives answered. Records wait for such a
+// fault to end, as they do in a cluster without full drives.
+func (p *extentPool) hasGroupWithSpace(clusterMap *cluster.Map) bool {
+	for _, group := range clusterMap.Groups {
+		if !cluster.AcceptsExtents(group) || cluster.IsWideGroup(group) {
+			continue
+		}
+		isFull := func(driveID uint64) bool {
+			return clusterMap.IsDriveOnline(driveID) && clusterMap.Drives[driveID].GetFull()
+		}
+		health := peerhealth.Assessment{
+			Unavailable: erasure.AllSlots(len(group.DriveIds)).Subtract(clusterMap.FindOnlineSlots(group)),
+			Full:        p.config.assessGroup(clusterMap, group.DriveIds).Full.Union(cluster.SelectSlots(group, isFull)),
+		}
+		if _, penalty := extent.SelectGeometry(clusterMap, len(group.DriveIds), health); penalty < extent.UnwritablePenalty {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *extentPool) setFull(isFull bool) {
