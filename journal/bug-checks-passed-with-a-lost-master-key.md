@@ -22,4 +22,4 @@ and the objection of `master-key verify`. `audit` makes the same scan, lists the
 
 ## Cost and limits
 The scan and the record need cluster version 7. Before it, `damaged` says that its list is incomplete.
-If `undelete` restores such an object after the finding has ended, the finding returns only with the next `damaged`.
+At first, `undelete` could restore such an object after the finding had ended, as another model showed, and health stayed `ok`. It now fails for an object under a lost key that the gateway cannot open; its dry run does not check that.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/writer"
 	"github.com/tristore/tristore/internal/index"
@@ -80,6 +81,9 @@ func (s *Store) Undelete(ctx context.Context, address Address, row *indexpb.Obje
 // copyRecords replaces the locators of row by those of copies, and returns the epoch for its commit. The old records
 // cannot be referenced again, because the collector may have proved them unreferenced.
 func (s *Store) copyRecords(ctx context.Context, upload *writer.Upload, address Address, row *indexpb.Object) (epoch uint64, err error) {
+	if err := s.checkLostKeys(ctx, row); err != nil {
+		return 0, err
+	}
 	owner := format.Owner{BucketID: address.BucketID, Key: address.Key, VersionID: row.VersionId}
 	for position, locator := range row.Locators {
 		if row.Locators[position], err = s.copyRecord(ctx, upload, owner, locator); err != nil {
@@ -87,6 +91,28 @@ func (s *Store) copyRecords(ctx context.Context, upload *writer.Upload, address 
 		}
 	}
 	return s.prepareCommit(ctx, upload, owner, row.Locators)
+}
+
+// checkLostKeys returns an error if row needs a cluster key that a recovery has given up, and that this gateway cannot open.
+func (s *Store) checkLostKeys(ctx context.Context, row *indexpb.Object) error {
+	envelopes := [][]byte{row.Envelope}
+	for _, part := range row.Parts {
+		envelopes = append(envelopes, part.Envelope)
+	}
+	for _, key := range s.config.Source.Map().KeyRing.GetKeys() {
+		if !key.IsLost {
+			continue
+		}
+		for _, envelope := range envelopes {
+			if keyID, err := encryption.ParseEnvelopeKeyID(envelope); err != nil || keyID != encryption.KeyID(key.Id) {
+				continue
+			}
+			if _, _, err := s.config.Keys.OpenEnvelope(ctx, envelope); err != nil {
+				return fmt.Errorf("the object is encrypted under the lost master key %v, so its copy would be unreadable", encryption.KeyID(key.MasterKeyId))
+			}
+		}
+	}
+	return nil
 }
 
 // VersionPosition relates a version that may have been deleted to the present versions of its key.

@@ -3,6 +3,7 @@ package encryption
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -97,10 +98,15 @@ func TestLostMasterKeyIsReportedUntilItsObjectsAreReplaced(t *testing.T) {
 			return report.Objects
 		}
 		requireDamagedKeys("upload", "first", "second")
+		deletionTime := time.Now().Add(-time.Second)
 		f.RequireSuccess("PUT", "first", "content")
 		f.RequireSuccess("DELETE", "second", "")
 		uploadID := requireDamagedKeys("upload")[0].UploadID
 		f.RequireSuccess("DELETE", "upload?uploadId="+uploadID, "")
+		requireDamagedKeys()
+		if outcomes, _, err := f.UndeleteSince(deletionTime); err != nil || len(outcomes) != 1 || !strings.Contains(outcomes[0].Error, "lost master key") {
+			t.Errorf("undelete gave the outcomes %+v and error %v, expected a failure that names the lost master key", outcomes, err)
+		}
 		requireDamagedKeys()
 	})
 }
