@@ -63,10 +63,19 @@ func (u *undeletion) undeleteKey(ctx context.Context, plan restorationPlan) {
 // restoreVersion reports its outcome, and also returns an error.
 func (r *keyRestoration) restoreVersion(ctx context.Context, row deletedRow) error {
 	// With Overwrites, the null version that the key had at Since returns under a version ID.
-	if r.hasNullVersion && !row.object.HasVersionId && (row.isRecent || row.object.IsDeleteMarker || !r.request.Overwrites) {
-		return nil
+	isSecondNull, isCurrent := r.hasNullVersion && !row.object.HasVersionId, r.isCurrent(row)
+	// The outcome of restorationPlan.current covers its own version.
+	reportsDisplacement := !row.isRecent && !row.object.IsDeleteMarker && !isCurrent
+	if isSecondNull && (row.isRecent || row.object.IsDeleteMarker || !r.request.Overwrites) {
+		if !reportsDisplacement {
+			return nil
+		}
+		response, err := r.callGateway(ctx, row, true, true)
+		if !response.GetVersionExists() || response.IsDisplaced {
+			r.reportOutcome(row.describeVersion(), err == nil, err)
+		}
+		return err
 	}
-	isCurrent := r.isCurrent(row)
 	if !isCurrent && !r.isCurrentRestored && !r.hasNewerVersion {
 		if err := r.insertCurrentAbove(ctx, row); err != nil {
 			return err
@@ -91,6 +100,8 @@ func (r *keyRestoration) restoreVersion(ctx context.Context, row deletedRow) err
 	isUnversioned := row.bucketID == r.bucket.Id && row.object.VersionNumber == 0
 	isSkippedSilently := response.GetIsSkipped() && (row.object.IsDeleteMarker || isUnversioned || !r.isCurrentRestored && (isCurrent || row.wasCurrent && row.isRecent))
 	switch {
+	case response.GetIsDisplaced() && reportsDisplacement:
+		r.reportOutcome(row.describeVersion(), true, nil)
 	case response.GetVersionExists() || isSkippedSilently:
 	case response.GetIsSkipped() && r.request.Overwrites && !row.isRecent:
 		r.reportOutcome(outcome, false, errPositionTaken)

@@ -34,14 +34,16 @@ func (s *Service) undeleteObject(ctx context.Context, request *recoverypb.Undele
 }
 
 func (s *Service) restoreVersion(ctx context.Context, request *recoverypb.UndeleteRequest, address object.Address, row *indexpb.Object) (*recoverypb.UndeleteResponse, error) {
-	if request.Overwrites {
-		if err := s.config.Objects.NameDisplacedVersion(ctx, address, row); err != nil {
-			return nil, err
-		}
+	wasNull := !row.HasVersionId
+	if err := s.config.Objects.NameDisplacedVersion(ctx, address, row); err != nil {
+		return nil, err
 	}
 	position, err := s.config.Objects.LocateVersion(ctx, address, row, request.Overwrites)
 	if err != nil {
 		return nil, err
+	}
+	if wasNull && row.HasVersionId && !position.Exists && !request.Overwrites {
+		return &recoverypb.UndeleteResponse{VersionExists: true, IsDisplaced: true}, nil
 	}
 	if !position.Exists && !position.IsBlocked && !request.IsDryRun {
 		if err := s.config.Objects.RestoreVersion(ctx, address, row, request.Overwrites); err != nil {

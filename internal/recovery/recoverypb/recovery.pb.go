@@ -1277,6 +1277,7 @@ type UndeleteResponse struct {
 	VersionExists bool `protobuf:"varint,2,opt,name=version_exists,json=versionExists,proto3" json:"version_exists,omitempty"`
 	IsCurrent     bool `protobuf:"varint,3,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`            // The row is, or would become, the current version.
 	HasVersionId  bool `protobuf:"varint,4,opt,name=has_version_id,json=hasVersionId,proto3" json:"has_version_id,omitempty"` // It is also true for a null version that returns beside another one. Release 0.5.0 sends false.
+	IsDisplaced   bool `protobuf:"varint,5,opt,name=is_displaced,json=isDisplaced,proto3" json:"is_displaced,omitempty"`      // The null version that exists is another one, so only overwrites restores the row. Release 0.5.0 sends false.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1335,6 +1336,13 @@ func (x *UndeleteResponse) GetIsCurrent() bool {
 func (x *UndeleteResponse) GetHasVersionId() bool {
 	if x != nil {
 		return x.HasVersionId
+	}
+	return false
+}
+
+func (x *UndeleteResponse) GetIsDisplaced() bool {
+	if x != nil {
+		return x.IsDisplaced
 	}
 	return false
 }
@@ -1467,14 +1475,15 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"overwrites\x12\x1c\n" +
 	"\n" +
 	"is_dry_run\x18\x05 \x01(\bR\bisDryRun\x12)\n" +
-	"\x10restores_version\x18\x06 \x01(\bR\x0frestoresVersion\"\x9d\x01\n" +
+	"\x10restores_version\x18\x06 \x01(\bR\x0frestoresVersion\"\xc0\x01\n" +
 	"\x10UndeleteResponse\x12\x1d\n" +
 	"\n" +
 	"is_skipped\x18\x01 \x01(\bR\tisSkipped\x12%\n" +
 	"\x0eversion_exists\x18\x02 \x01(\bR\rversionExists\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\x03 \x01(\bR\tisCurrent\x12$\n" +
-	"\x0ehas_version_id\x18\x04 \x01(\bR\fhasVersionIdB;Z9github.com/tristore/tristore/internal/recovery/recoverypbb\x06proto3"
+	"\x0ehas_version_id\x18\x04 \x01(\bR\fhasVersionId\x12!\n" +
+	"\fis_displaced\x18\x05 \x01(\bR\visDisplacedB;Z9github.com/tristore/tristore/internal/recovery/recoverypbb\x06proto3"
 
 var (
 	file_internal_recovery_recoverypb_recovery_proto_rawDescOnce sync.Once

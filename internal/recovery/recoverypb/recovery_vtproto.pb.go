@@ -453,6 +453,7 @@ func (m *UndeleteResponse) CloneVT() *UndeleteResponse {
 	r.VersionExists = m.VersionExists
 	r.IsCurrent = m.IsCurrent
 	r.HasVersionId = m.HasVersionId
+	r.IsDisplaced = m.IsDisplaced
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1126,6 +1127,9 @@ func (this *UndeleteResponse) EqualVT(that *UndeleteResponse) bool {
 		return false
 	}
 	if this.HasVersionId != that.HasVersionId {
+		return false
+	}
+	if this.IsDisplaced != that.IsDisplaced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2429,6 +2433,16 @@ func (m *UndeleteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDisplaced {
+		i--
+		if m.IsDisplaced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.HasVersionId {
 		i--
 		if m.HasVersionId {
@@ -2964,6 +2978,9 @@ func (m *UndeleteResponse) SizeVT() (n int) {
 		n += 2
 	}
 	if m.HasVersionId {
+		n += 2
+	}
+	if m.IsDisplaced {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6205,6 +6222,26 @@ func (m *UndeleteResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasVersionId = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDisplaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDisplaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

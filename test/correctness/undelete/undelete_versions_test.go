@@ -141,3 +141,34 @@ func TestUndeleteDryRunListsOneNullVersion(t *testing.T) {
 		f.RequireContents("key", "x b x")
 	})
 }
+
+func TestUndeleteReportsANullVersionThatAnotherHasDisplaced(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := fixture.New(t, testcluster.Options{Seed: 1})
+		keys := []string{"deleted", "present"}
+		for _, key := range keys {
+			f.RequireSuccess(http.MethodPut, key, "a")
+		}
+		f.RequireSuccess(http.MethodPut, "?versioning", fixture.EnableVersioning)
+		for _, key := range keys {
+			f.PutVersions(key, "b")
+		}
+		f.RequireSuccess(http.MethodPut, "?versioning", strings.Replace(fixture.EnableVersioning, "Enabled", "Suspended", 1))
+		time.Sleep(5 * time.Second)
+		request := recovery.UndeleteRequest{Since: time.Now().Add(-time.Second), Prefix: "present"}
+		for _, key := range keys {
+			f.DeleteURLs(key + "?versionId=null")
+			f.RequireSuccess(http.MethodPut, key, "c")
+		}
+		requireUndeleted(f, request, "present:skipped")
+		requireUndeleted(f, recovery.UndeleteRequest{Since: request.Since, Prefix: "present", Overwrites: true}, "present")
+		f.RequireContents("present", "a b c")
+		requireUndeleted(f, request, "")
+
+		// The first null version is present under an ID. The second is recent, and would supersede the object of Since.
+		f.DeleteURLs("present?versionId=null", "deleted?versionId=null")
+		requireUndeleted(f, request, "present:skipped")
+		requireUndeleted(f, recovery.UndeleteRequest{Since: request.Since, Prefix: "deleted"}, "deleted deleted:skipped")
+	})
+}
