@@ -24,7 +24,7 @@ The nodes of a test share one heap, so the first two tests bound the growth of a
 
 ## Fix
 
-**A completion reads as many parts as it lists,** and reserves 1 KiB for each from the pool of DeleteObjects, with the same wait of 5 s. Reserving for the stored parts was no option, because their number is unknown before the read.
+**A completion reads as many parts as it lists,** and reserves 1 KiB for each from a pool of its own, with a wait of up to 5 s. The first version shared the pool of DeleteObjects. A model that tested it saw completions of 17 parts take 3.4 to 3.7 s instead of 0.07 behind bulk deletions in another bucket, which `TestCompletionsWaitOnlyForEachOther` now covers. Reserving for the stored parts was no option, because their number is unknown before the read.
 A list that omits stored parts needs further reads. Pages of the list's own length would take 100 reads for 100 parts that are spread over 10,000, so such a page has at least 256 parts, which allows at most 40 reads.
 The usual completion, which lists parts 1 to N, still takes one read. `TestCompletionFindsListedPartsAmongOmittedOnes` covers the pages.
 

@@ -83,7 +83,7 @@
 //
 //   - Gateway: 1/4 for object bytes that wait for the cluster, and 1/4 for those that wait for slow clients. 1/16
 //     each for listings being read, listings and events being sent, other responses, XML request bodies, the keys of
-//     DeleteObjects with the parts of completions, and the cache of records.
+//     DeleteObjects, and the cache of records. 1/64, at least 10 MB, for the parts that completions read.
 //   - Every node holds the bucket configurations. A gateway refuses to add more than 1/16 of what exceeds 96 MiB, at
 //     most 32 MiB, plus the reserve of cluster.BucketUsage, but does not count changes in progress.
 //   - Storage: 1/4, at most 256 MiB, for the repacker's stripes, and 1/16, at most 48 MiB, for each of its plans, of

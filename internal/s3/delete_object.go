@@ -142,7 +142,7 @@ func (r *request) executeDeletes(entries []deleteEntry) (err error) {
 			size += goroutineBytes
 		}
 	}
-	memory, err := r.waitForMemory(r.memory.bulkChanges, size)
+	memory, err := r.waitForMemory(r.memory.deletions, size)
 	if err != nil {
 		return err
 	}

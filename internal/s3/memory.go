@@ -29,14 +29,14 @@ const (
 )
 
 // documentMemory bounds the memory of listings, XML bodies and the changes that they request. Requests queue only for
-// bodyRemainders, listReads, bulkChanges and lifecycleChanges. They hold none of the last three while they wait for their
+// bodyRemainders, listReads, deletions, partReads and lifecycleChanges. They hold none of the last four while they wait for their
 // client or for other memory, so they cannot deadlock.
 type documentMemory struct {
-	listReads, listResponses, responses, requestBodies *flow.MemoryPool
+	listReads, listResponses, responses, requestBodies, deletions *flow.MemoryPool
 	// bodyRemainders has the rest of each authenticated body for which requestBodies was exhausted.
 	bodyRemainders *flow.MemoryPool
-	// bulkChanges has the entries of DeleteObjects, and the parts that completions read.
-	bulkChanges *flow.MemoryPool
+	// partReads has the parts that completions read.
+	partReads *flow.MemoryPool
 	// lifecycleChanges counts the XML bytes of the lifecycle configurations that are being parsed or committed. It is
 	// small, because every node receives each of them, and the budget of configurations counts only committed ones.
 	lifecycleChanges *flow.MemoryPool
@@ -48,9 +48,10 @@ func newDocumentMemory(memoryLimit int64) documentMemory {
 		listResponses: flow.NewMemoryPool(memoryLimit / 16),
 		responses:     flow.NewMemoryPool(memoryLimit / 16),
 		requestBodies: flow.NewMemoryPool(max(memoryLimit/32, 2*maxXMLBytes)),
+		deletions:     flow.NewMemoryPool(max(memoryLimit/16, maxDeleteKeys*(deletionBytesPerEntry+goroutineBytes))),
 
 		bodyRemainders:   flow.NewMemoryPool(max(memoryLimit/32, 2*maxXMLBytes)),
-		bulkChanges:      flow.NewMemoryPool(max(memoryLimit/16, maxDeleteKeys*(deletionBytesPerEntry+goroutineBytes), object.MaxPartCount*completionBytesPerPart)),
+		partReads:        flow.NewMemoryPool(max(memoryLimit/64, object.MaxPartCount*completionBytesPerPart)),
 		lifecycleChanges: flow.NewMemoryPool(max(memoryLimit/1024, maxLifecycleBytes)),
 	}
 }
@@ -61,6 +62,14 @@ func (r *request) waitForMemory(pool *flow.MemoryPool, size int) (*flow.Reservat
 	ctx, cancel := context.WithTimeout(r.ctx, documentMemoryTimeout)
 	defer cancel()
 	return pool.Reserve(ctx, size, false)
+}
+
+// reserveParts waits for the memory of the partCount parts that a completion reads. It returns nil for a few.
+func (r *request) reserveParts(partCount int) (*flow.Reservation, error) {
+	if size := partCount * completionBytesPerPart; size > flow.ConnectionBufferBytes {
+		return r.waitForMemory(r.memory.partReads, size)
+	}
+	return nil, nil
 }
 
 // reserveResponse reserves size bytes for a response until the request ends.

@@ -103,3 +103,17 @@ func TestConcurrentLargeXMLBodiesAllObtainMemory(t *testing.T) {
 		requests.Wait()
 	})
 }
+
+func TestCompletionsWaitOnlyForEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &request{handler: &handler{memory: newDocumentMemory(128 << 20)}, ctx: t.Context()}
+		for r.memory.deletions.TryReserve(deletionBytesPerEntry) != nil {
+		}
+		if _, err := r.reserveParts(object.MaxPartCount); err != nil {
+			t.Fatalf("a completion beside bulk deletions: %v", err)
+		}
+		if _, err := r.reserveParts(object.MaxPartCount); !errors.Is(err, flow.ErrMemoryExhausted) {
+			t.Errorf("a second completion of %d parts: error %v, expected ErrMemoryExhausted", object.MaxPartCount, err)
+		}
+	})
+}

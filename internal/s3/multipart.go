@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/tristore/tristore/internal/checksum"
-	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/s3/sigv4"
 )
@@ -123,13 +122,11 @@ func (r *request) completeUpload() (err error) {
 		if hasPartCount && partCountText != strconv.Itoa(len(completion.Parts)) {
 			return errBadDigest.withMessage("The checksum's suffix is %.32q, expected the part count %d.", partCountText, len(completion.Parts))
 		}
-		if size := completion.CountReadParts() * completionBytesPerPart; size > flow.ConnectionBufferBytes {
-			memory, err := r.waitForMemory(r.memory.bulkChanges, size)
-			if err != nil {
-				return err
-			}
-			defer memory.Release()
+		memory, err := r.reserveParts(completion.CountReadParts())
+		if err != nil {
+			return err
 		}
+		defer memory.Release()
 		return r.writeConditionally(func(conditions object.Conditions) (err error) {
 			completion.Conditions = conditions
 			info, err = r.store.CompleteUpload(r.ctx, r.address(), r.query.Get("uploadId"), completion)
