@@ -10,7 +10,7 @@ A cluster whose leader changed within a week never reported a late repair or rew
 Only the leader scanned the extent table, and it kept the ages in the memory of its term.
 
 ## Fix
-Every replica of control scans its own copy while it reaches the leader, so a new leader has the ages. They still start over if the new leader has itself restarted, as after a rolling upgrade.
+Every replica of control scans its own copy while it reaches the leader, so a new leader has the ages. A leader that has itself restarted needed [another fix](bug-overdue-ages-restart-with-the-node.md).
 
 ## Test
 `TestAgeOfOverdueWorkContinuesUnderANewControlLeader`.

@@ -91,6 +91,9 @@ const SurveyedLogs = Release060
 // LateLogRecords adds the method drive.RecordLateLog, and its files.
 const LateLogRecords = Release060
 
+// SharedWaits adds the method control.ListWaits.
+const SharedWaits = Release060
+
 // QuarantineHolds adds the holds of running undelete commands to the header.
 const QuarantineHolds = Release060
 

@@ -3,7 +3,7 @@
 // It performs no I/O.
 //
 // An age runs from the first scan that found the work needed and possible. It therefore starts over when an absent
-// drive returns, and when the node restarts, and no step of the cluster time changes it.
+// drive returns, and no step of the cluster time changes it. A restarted node adopts the oldest ages from the others.
 package overdue
 
 import (

@@ -5,12 +5,10 @@ import (
 
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/test/correctness/fixture"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 func TestAgeOfOverdueWorkContinuesUnderALeaderThatHasRestarted(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `WORK_OVERDUE is not reported after the bound`})
 	runStalledCollection(t, func(f *fixture.Fixture) {
 		leaderIndex, _ := f.FindLeader(node.ControlStoreDirectory)
 		successorIndex := (leaderIndex + 1) % 3
