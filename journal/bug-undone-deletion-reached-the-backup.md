@@ -25,6 +25,8 @@ The stored state is still one cursor, before the oldest waiting deletion.
 
 Null versions share one ID, so their deletion covers copies by date, up to the next upload. The first form noted that upload only in the last deletion. After two null markers in a row, the first then removed the copy of a later upload. The property test found that in 2 of its first 48 seeds.
 
+Seed 3272 of the property test later found that a second deletion of the null version, even a marker that replaced nothing, still removed the copies of a first one that was undone. It now covers only the versions between the two; `TestLaterNullMarkerKeepsCopiesOfUndoneDeletion` shows that.
+
 ## Test
 
 `TestRepeatedNullMarkerDeletesNoLaterCopy` has that case. `TestUndoneDeletionOfUnversionedObjectDeletesNoCopy` and `TestSecondDeletionHasItsOwnDelay` failed before the fix. The property test checks the delay of each deletion at its target. No test in the suite fills the queue.

@@ -30,6 +30,8 @@ type deletion struct {
 	undoTime, supersessionTime time.Time
 	// nextUploadMs is the earliest date of the key's later null versions.
 	nextUploadMs int64
+	// firstNullMs follows the dates of the null versions whose own deletion, an earlier one, was undone.
+	firstNullMs int64
 
 	// batch, unless nil, is applying the deletion.
 	batch *batch
@@ -38,6 +40,11 @@ type deletion struct {
 	// repeatAge, unless zero, is the age of the event at which the deletion is repeated. nextRepeatAge replaces it once batch has succeeded.
 	repeatAge, nextRepeatAge time.Duration
 	isDone                   bool
+}
+
+// getLastNullMs returns the latest date of the null versions that the deletion covers.
+func (d *deletion) getLastNullMs() int64 {
+	return min(d.Time.Add(maxDateLead).UnixMilli(), d.nextUploadMs-1)
 }
 
 // keyDeletions has the deletions of one key, oldest first.
@@ -130,12 +137,15 @@ func (q *deletionQueue) observe(event *feed.Event) {
 // undo cancels the deletions of the version that event has brought back. A null version can return with another date or ID.
 func (k *keyDeletions) undo(event *feed.Event) {
 	isExplained := event.IsDeleteMarker
+	var firstNullMs int64
 	for _, d := range k.all {
-		if !d.undoTime.IsZero() {
+		if d.firstNullMs = max(d.firstNullMs, firstNullMs); !d.undoTime.IsZero() {
 			continue
 		}
 		if d.VersionID != object.NullVersionID && d.VersionID == event.VersionID || d.VersionID == object.NullVersionID && !event.IsDeleteMarker && d.ETag == event.ETag {
-			d.undoTime, isExplained = event.Time, true
+			if d.undoTime, isExplained = event.Time, true; d.VersionID == object.NullVersionID {
+				firstNullMs = d.getLastNullMs() + 1
+			}
 		}
 	}
 	if isExplained {

@@ -212,3 +212,23 @@ func TestLateMarkerOfFormerTaskHidesNoLaterUpload(t *testing.T) {
 		f.expectContents(f.restore(), map[string][]string{"key": {"1", "1"}})
 	})
 }
+
+func TestLaterNullMarkerKeepsCopiesOfUndoneDeletion(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(15*time.Second, true, withoutMarkers)
+		f.setVersioning(source, types.BucketVersioningStatusSuspended)
+		for _, content := range []string{"original", "edited"} {
+			f.putObject(source, "key", content)
+			time.Sleep(3 * time.Second)
+		}
+		deletionTime := time.Now()
+		time.Sleep(time.Second)
+		f.deleteObject(source, "key", new("null"))
+		f.deleteObject(source, "key", nil)
+		f.undelete("key", deletionTime)
+		time.Sleep(35 * time.Second)
+		if history := f.readHistories(target, describeContent)["key"]; len(history) < 2 || history[0] != "original" {
+			f.t.Errorf("the target has %q, expected the copies of both uploads", history)
+		}
+	})
+}
