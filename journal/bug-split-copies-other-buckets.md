@@ -14,7 +14,7 @@ With 1,200 buckets, an empty range took 218 KB, and a split stalled PUTs for 3 s
 
 ## Fix
 
-A row of a bucket that does not overlap a range is *foreign* to it. No command and no read uses one, because each checks first that the range owns its key.
+A row of a bucket that does not overlap a range is *foreign* to it. No result depends on one, because each command and each read checks first that the range owns its key.
 
 - A range loads no foreign row. That needs no cluster version, so the memory is released at the first start of this release.
 - From cluster version 7, a split copies no foreign row, and the parent drops its own.
@@ -28,6 +28,12 @@ The parent's load used to clear the outbox hints of the buckets that it had lost
 | Key the rows by their bucket, outside the group's local rows | Rejected. A bucket with several ranges needs a row in each, and checkpoints and the change log of 0.5.0 have the present keys. |
 | Load each row on its first use | Rejected. It bounds neither the split nor, in a range that is used, the memory. |
 | Drop the old copies by a command of the state machine | Rejected. The change log would get one deletion for each bucket and range, because it cannot express a span of local rows. |
+
+## A mistake of the first fix
+
+It assumed that nothing reads a foreign row. A model that tested a rolling upgrade found 18 reports of disagreeing replicas in 24 splits, without any wrong answer. The outcome that replicas compare includes the marker and the
+configuration of each write's bucket, even if the range refuses the key, and replicas of 0.5.0 had loaded them. Such a write now reads the two stored rows, which are equal in all replicas of both releases.
+A write that a split within its own bucket has misrouted reads nothing. `TestMisroutedWriteHasTheOutcomeOfAReplicaThatLoadedAllBuckets` fails without that, and the run on real processes has no report.
 
 ## Cost
 

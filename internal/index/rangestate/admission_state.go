@@ -2,6 +2,7 @@ package rangestate
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,20 +24,23 @@ type AdmissionState struct {
 }
 
 // recordAdmissionState follows the application of mutation.
-func (m *Machine) recordAdmissionState(batch Batch, mutation *indexpb.Mutation, coversTimeFloor bool) {
+func (m *Machine) recordAdmissionState(batch Batch, mutation *indexpb.Mutation, coversTimeFloor bool) error {
 	if !mutation.Kind.HasIdentity() {
 		if !mutation.Kind.KeepsObjectState() {
 			m.revision++
 		}
-		return
+		return nil
 	}
 	if len(mutation.Key) < indexkey.BucketIDSize {
-		return
+		return nil
 	}
 	bucketID := indexkey.BucketID(mutation.Key)
-	configuration := m.versions.configurations[bucketID]
+	marker, configuration, err := m.findBucketState(batch, mutation.Key)
+	if err != nil {
+		return err
+	}
 	fields := [...]uint64{
-		bucketID, batch.Descriptor().Generation, m.epochFloor, uint64(m.markers[bucketID].GetState()),
+		bucketID, batch.Descriptor().Generation, m.epochFloor, uint64(marker.GetState()),
 		configuration.GetVersion(), uint64(configuration.GetVersioning()),
 	}
 	encoded := make([]byte, 0, 8*len(fields))
@@ -48,4 +52,18 @@ func (m *Machine) recordAdmissionState(batch Batch, mutation *indexpb.Mutation, 
 	if batch.IsProposer() && !slices.Contains(m.admissionStates, state) {
 		m.admissionStates = append(m.admissionStates, state)
 	}
+	return nil
+}
+
+// findBucketState returns the marker and the configuration of the bucket of key. Those of another range's bucket are not
+// loaded, but release 0.5.0 includes them in the outcome of a misrouted write, so it reads any that are still stored.
+func (m *Machine) findBucketState(batch Batch, key []byte) (*indexpb.BucketMarker, *indexpb.BucketConfiguration, error) {
+	bucketID := indexkey.BucketID(key)
+	if overlapsBucket(GetSpan(batch.Descriptor()), key[:indexkey.BucketIDSize]) {
+		return m.markers[bucketID], m.versions.configurations[bucketID], nil
+	}
+	marker, configuration := new(indexpb.BucketMarker), new(indexpb.BucketConfiguration)
+	_, markerErr := loadRow(batch.GetLocal, makeMarkerKey(bucketID), marker)
+	_, configurationErr := loadRow(batch.GetLocal, makeConfigurationKey(bucketID), configuration)
+	return marker, configuration, errors.Join(markerErr, configurationErr)
 }

@@ -1,6 +1,7 @@
 package rangestate
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/tristore/tristore/internal/index/indexkey"
@@ -17,7 +18,12 @@ func makeBucketRowSpan(kind byte, keys indexkey.Span) replication.Span {
 	return span
 }
 
-// ListForeignLocalSpans returns the group-local rows of the buckets that do not overlap the range. No command and no read uses them.
+// overlapsBucket reports whether makeBucketRowSpan includes the bucket whose encoded ID is bucketPrefix.
+func overlapsBucket(keys indexkey.Span, bucketPrefix []byte) bool {
+	return keys.Contains(bucketPrefix) || bytes.HasPrefix(keys.Start, bucketPrefix)
+}
+
+// ListForeignLocalSpans returns the group-local rows of the buckets that do not overlap the range. No result depends on them.
 func ListForeignLocalSpans(descriptor *replication.Descriptor) (spans []replication.Span) {
 	keys := GetSpan(descriptor)
 	for _, kind := range []byte{localBucketMarker, localOutbox, localConfiguration} {

@@ -116,7 +116,9 @@ func (m *Machine) Apply(batch Batch, encoded []byte) ([]indexpb.Result, error) {
 		if command.hasChecksum {
 			change.result.Digest = change.result.ComputeMutationDigest(command.writerID, mutation)
 			m.outcome += change.result.Digest
-			m.recordAdmissionState(batch, mutation, change.revealsTimeFloor())
+			if err := m.recordAdmissionState(batch, mutation, change.revealsTimeFloor()); err != nil {
+				return nil, err
+			}
 			isUnconditional := (mutation.Kind == indexpb.Mutation_PUT || mutation.Kind == indexpb.Mutation_DELETE) && mutation.Arguments == nil
 			dependsOnStoredResults := change.isRepeated || mutation.Ambiguous // This replica may have lost the first attempt's result.
 			m.dependsOnRows = m.dependsOnRows || !isUnconditional || dependsOnStoredResults || change.result.Status != indexpb.Status_OK
