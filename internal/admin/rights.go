@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -14,6 +15,9 @@ import (
 	"github.com/tristore/tristore/internal/control/state"
 	"github.com/tristore/tristore/internal/release"
 )
+
+// rightsRecheckTimeout bounds the delay of each read from an isolated node.
+const rightsRecheckTimeout = 2 * time.Second
 
 var (
 	errReadOnly = errors.New("a read-only administrator's key does not allow this request")
@@ -101,6 +105,20 @@ func (s *Service) changeMap(ctx context.Context, buildChange func(*cluster.Map) 
 		change.RequesterKeyId = requester.AccessKeyID
 		return change, nil
 	})
+}
+
+// isRequesterRevoked follows a read. A node that was cut off authenticates on its cached map, and may have reconnected and read
+// current data since. If it still cannot confirm the rights, the cached map decides.
+func (s *Service) isRequesterRevoked(ctx context.Context) bool {
+	requester := getRequester(ctx)
+	if requester.AccessKeyID == "" {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, rightsRecheckTimeout)
+	defer cancel()
+	_ = s.Control.ConfirmRights(ctx)
+	m := s.Control.Map()
+	return requester.isRevoked(m) || m.IsKeyOutdated(requester.AccessKeyID)
 }
 
 // confirmWithdrawal follows a change that withdraws rights, whose result is changeErr. It fails with control.ErrNotArchived

@@ -39,6 +39,23 @@ func TestRevokedKeyChangesNothingThroughANodeWithAnOldMap(t *testing.T) {
 	})
 }
 
+func TestRevokedKeyReadsNothingThroughANodeThatReconnects(t *testing.T) {
+	runCluster(t, testcluster.Options{}, func(f *fixture) {
+		key := call(f, adminapi.CreateKey, adminapi.AccessKey{Owner: "root", Admin: true})
+		revokedClient := f.newClient(key.ID, key.Secret)
+		f.client = f.NewAdminClient(0)
+		nodeIDs := f.ListNodeIDs(f.ListNodes()...)
+		f.Network.Partition(nodeIDs[:len(nodeIDs)-1], nodeIDs[len(nodeIDs)-1:])
+		call(f, adminapi.RevokeKey, adminapi.KeyRequest{ID: key.ID})
+		time.Sleep(3 * time.Second)
+
+		time.AfterFunc(5*time.Second, f.Network.Heal)
+		if list, err := adminapi.ListKeys.Call(f.t.Context(), revokedClient, adminapi.Empty{}); err == nil || !strings.Contains(err.Error(), "was revoked") {
+			f.t.Errorf("the revoked key got %d keys and error %v, expected a refusal", len(list.Keys), err)
+		}
+	})
+}
+
 func TestNewKeyWorksOnEveryNodeImmediately(t *testing.T) {
 	runCluster(t, testcluster.Options{}, func(f *fixture) {
 		key := call(f, adminapi.RotateKey, adminapi.KeyRequest{ID: f.RootKey.AccessKey})

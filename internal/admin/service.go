@@ -163,6 +163,9 @@ func addRoute[Request, Response any](
 			err = fmt.Errorf("%w: %w", errInvalid, err)
 		default:
 			response, err = handler(ctx, request)
+			if !endpoint.IsAudited && routes.service.isRequesterRevoked(ctx) {
+				err = errRevoked
+			}
 		}
 		if endpoint.IsAudited {
 			requestID := adminapi.FormatID(rand.Uint64())
