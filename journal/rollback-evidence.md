@@ -209,3 +209,15 @@ No test resumes a real virtual machine. The tests script the other side of the p
 - Simultaneous copies of more than a site and a machine look like a power loss.
 - To voters that have heard nothing since the snapshot, a resumed machine looks like a paused one.
 - The cluster cannot continue with a history that fewer than five voters hold. The intact stores are kept only as files.
+
+### These limits in 0.6.0
+
+The [asynchronous witnesses](asynchronous-witnesses.md) leave of each limit only what no running node can distinguish.
+
+| Limit | State |
+| --- | --- |
+| Four of the last five voters are restored: 832 scenarios | Found if the gateway of a lost write answers, in every scenario of the model, or a storage node that has heard a later count. Otherwise it is the second of [the pairs that remain](asynchronous-witnesses.md#what-remains). |
+| The copies lack only the lag of the witnesses | Found if the gateway of the write answers, which has no lag. Otherwise it is the third pair. |
+| The copies precede `attest --without-witnesses` | The released registers confirmed such a copy before it had asked any other node. Every proof now waits for the survey (`TestRegistersConfirmNoStoreThatAnotherNodeContradicts`), so only the second pair remains. If a site is silent, the survey delays a voter that its group needs by up to 2 s. |
+| The copies precede cluster version 7 | [Fixed](bug-copies-from-before-an-upgrade-were-proved.md). |
+| Voters resume from snapshots of their memory | [Fixed for a gateway that has seen a later state](bug-resumed-voters-serve-old-rows.md). A gateway that has not can still get old rows for about a second. |

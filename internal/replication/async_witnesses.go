@@ -109,7 +109,7 @@ func (a *asyncWitnesses) compareCounter(counter *pb.SyncCounter, nodeID uint32) 
 		h.config.Logger.Error("store is older than a witness remembers it", "error", makeResumptionError(nodeID, counter))
 		isLate = true
 	} else {
-		wasProvable := w.canBeProvedByVoters()
+		wasProvable := w.canBeProved()
 		comparison := w.compareCounter(counter, fmt.Sprintf("node %d", nodeID))
 		if comparison == counterAgrees {
 			return

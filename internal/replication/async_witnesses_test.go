@@ -194,3 +194,24 @@ func TestRestoreFromBeforeAMoveCreatesNoLastingSecondHistory(t *testing.T) {
 		})
 	}
 }
+
+// The registers lack the later syncs, as they do after attest --without-witnesses.
+func TestRegistersConfirmNoStoreThatAnotherNodeContradicts(t *testing.T) {
+	witnesses := newAsyncWitnesses()
+	runCluster(t, clusterOptions{nodeCount: 18, configure: witnesses.configure}, func(t *testing.T, c *testCluster) {
+		c.Crash(append(c.listMachines(2), 4)...)
+		c.put("key", "committed")
+		time.Sleep(evidenceDelay)
+		c.Crash(1)
+		c.Start(1)
+		requireWithin(t, 4*time.Second, func() { c.requireValue("key", "committed") })
+		time.Sleep(evidenceDelay)
+		witnesses.recordLaterCounters(c, []uint32{1})
+		c.Crash(1)
+		c.Start(1)
+		time.Sleep(evidenceDelay)
+		if c.getStatus(1, rootGroupID).IsConfirmed {
+			t.Fatal("the registers have confirmed a store that lacks the counters of other nodes")
+		}
+	})
+}

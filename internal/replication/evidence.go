@@ -220,19 +220,16 @@ func (w *witness) evaluateEvidence() {
 		} else if !slices.ContainsFunc(h.replicaTable.ordered, (*replica).isRequiredByGroup) {
 			failStoreOnError(e.pendingFailure)
 		}
-	case !e.isProved.Load() && w.canBeProvedByVoters():
+	case !e.isProved.Load() && w.canBeProved():
 		e.isProved.Store(h.pins.isProvedByPinnedWitnesses() || w.isProvedInEveryGroup())
 	}
 }
 
-// canBeProved reports whether the data drives have answered or timed out, and no witness has contradicted the store.
+// canBeProved reports whether the data drives have answered or timed out, the survey of the other nodes is complete, and
+// no witness has contradicted the store. The voters may all have been restored, and an operator may have released the registers.
 func (w *witness) canBeProved() bool {
-	return !w.evidence.state.IsRolledBack && (w.evidence.hasCheckedDrives || w.host.tickCount > driveTimeoutTicks)
-}
-
-// canBeProvedByVoters also requires the survey of the other nodes, because the voters may all have been restored.
-func (w *witness) canBeProvedByVoters() bool {
-	return w.canBeProved() && w.host.asyncWitnesses.IsSurveyComplete()
+	e := &w.evidence
+	return !e.state.IsRolledBack && (e.hasCheckedDrives || w.host.tickCount > driveTimeoutTicks) && w.host.asyncWitnesses.IsSurveyComplete()
 }
 
 func (w *witness) isProvedInEveryGroup() bool {
@@ -242,7 +239,7 @@ func (w *witness) isProvedInEveryGroup() bool {
 
 // isProved reports whether the store has lost no commit of r's group, although it may be unproved for others.
 func (r *replica) isProved() bool {
-	return r.host.IsStoreProved() || r.host.witness.canBeProvedByVoters() && r.isProvedByAllSites()
+	return r.host.IsStoreProved() || r.host.witness.canBeProved() && r.isProvedByAllSites()
 }
 
 // isProvedByAllSites reports whether the other voters of r prove the store for r's group. They do not prove it

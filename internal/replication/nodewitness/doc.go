@@ -28,7 +28,7 @@
 // A store also sends them once a second to one of up to nine storage nodes, which writes the store's own to a drive. No
 // commit waits for either.
 //
-// These counters prove nothing, but each was durable, so a store that lacks one was restored. Before its voters may prove
+// These counters prove nothing, but each was durable, so a store that lacks one was restored. Before anything may prove
 // a store, it asks every node, and waits for one of its storage nodes, with most of its drives, in each of two sites. It
 // keeps asking those that were silent or lacked a drive. A node also greets a store with its counters of it, which finds
 // a process that has resumed from a snapshot. If the birth times of their files show that both the store and a witness are copies, only original witnesses

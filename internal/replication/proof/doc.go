@@ -29,7 +29,7 @@
 //   - None of these: Unproved, also after further restarts, until more witnesses return, its replicas are
 //     confirmed, or an operator attests it.
 //
-// Both proofs by voters also wait for the survey of the asynchronous witnesses; see package nodewitness.
+// Each proof also waits for the survey of the asynchronous witnesses; see package nodewitness.
 //
 // Two sites alone prove no store: one of them may have committed writes with the third, and have been restored
 // since. Voters prove a store only for their own groups, which matters while a range moves to another cell or a
