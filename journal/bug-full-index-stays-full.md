@@ -1,21 +1,42 @@
-# A full index stays full after its objects are deleted during a site outage
-
-**This bug is open.**
+# A full index stayed full after its objects were deleted during a site outage
 
 ## Found
 
-By a model that tested the limits of release 0.5.0 on real processes. No fix was attempted.
+By a model that tested the limits of release 0.5.0 on real processes.
 
 ## Symptom
 
-A client fills the index, and deletes every object while one site is paused or stopped. After the return of that site, PUTs still get `index_full`.
+A client filled the index, and deleted every object while one site was paused or stopped. PUTs still got `index_full`, also after the return of that site.
 
 ## Cause
 
-1. If the deletions exceed the retained Raft log, the returning voters need a snapshot. A store that is low on space refuses every snapshot (`addSnapshotSession`), also an empty one that would replace all its rows.
-2. Otherwise they apply the deletions, which enlarge their stores at first. Pebble flushes and compacts only as writes arrive, `measureSpace` starts neither, and the full range refuses the PUTs that would.
+1. If the deletions exceeded the retained Raft log, the returning voters needed a snapshot. A store that was low on space refused every snapshot, also an empty one that would replace all its rows.
+2. Pebble flushes and compacts only as writes arrive, and a full range refuses the PUTs that would.
+3. Each replica kept up to 64 MiB of log for the absent voters, so the deletions enlarged the stores.
+4. The absent voters counted as full with their last reports, so no deletion could end the refusals during the outage.
+
+## Fix
+
+1. A store in its reserve takes one snapshot at a time for a voter, of up to half its free space. With less than half of the reserve left, the snapshot must also be no larger than the rows that it replaces.
+2. Such a store flushes and compacts after deletions, at most half of the time, in spans of an eighth of its free space. It also replaces its recycled WALs.
+3. It truncates a log that it retains for absent voters once that is twice as large as the rows of its range.
+4. The voters of a site that is down do not count. Full drives cannot silence a site one after another, because the second stops the PUTs.
+
+| Rejected | Reason |
+| --- | --- |
+| Delete the old rows before the snapshot arrives | The replica would lose acknowledged entries if the transfer failed. |
+| The size of a snapshot in its offer | It needs a new field and an estimate. A store instead ends a transfer that exceeds its budget, and refuses that group for 10 s. |
+| Call `Purge`, as an erasure does | It also flushes until the MANIFEST is replaced, which frees nothing. |
+| Keep the recycled WALs, 188 MiB on real processes | Built first. The catch-up enlarged those of the returning voters beyond the deleted rows, and 7 of 18 runs of the test stayed full. |
+| Retain a sixteenth of the log | Built first. Each restart would need the snapshot of a large range, which may not fit. |
+
+A voter whose range is still larger than its budget lags until more is deleted, or its drive gets space.
 
 ## Test
 
-`TestFullVotersCatchUpWithDeletions` and `TestIndexThatIsEmptiedDuringASiteOutageAcceptsPuts` are expected to fail. The first passed on drives with space, and the second without the outage, in one run each.
-In a run of the second, the returned stores took 4.3 to 7.1 MB, and 3.7 MB before the deletions. Its mark allows a pass, because those sizes depend on the timing of compactions.
+`TestFullVotersCatchUpWithDeletions` and `TestIndexThatIsEmptiedDuringASiteOutageAcceptsPuts`, with and without the return of the site.
+On real processes with 80,000 keys of 1,000 bytes, the tables of a voter shrank from 89 to 26 MiB during the outage, and PUTs succeeded. Paused voters caught up.
+
+## Cost
+
+Nothing while a store has space. In its reserve, it can rewrite all its tables once per round of deletions, on one thread. The WALs grow again with the next PUTs, so a filling index refuses them for seconds at a time before it is full for good.

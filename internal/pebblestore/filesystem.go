@@ -43,6 +43,8 @@ type failStopFS struct {
 	failure *failureLatch
 	// unrecyclableNames are the files whose contents must not survive in a new WAL.
 	unrecyclableNames atomic.Pointer[[]string]
+	// shrinksWALs makes each new WAL start empty, instead of with the size of a recycled one.
+	shrinksWALs atomic.Bool
 	// servesEmptyTables is set once a background job has failed the store during pebble.Open.
 	servesEmptyTables atomic.Bool
 }
@@ -106,7 +108,7 @@ func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 }
 
 func (fs *failStopFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if names := fs.unrecyclableNames.Load(); names != nil && slices.Contains(*names, fs.PathBase(oldName)) {
+	if names := fs.unrecyclableNames.Load(); fs.shrinksWALs.Load() || names != nil && slices.Contains(*names, fs.PathBase(oldName)) {
 		fs.mutate("remove", oldName, func() error { return fs.FS.Remove(oldName) })
 		return fs.Create(newName, category)
 	}

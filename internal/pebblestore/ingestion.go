@@ -86,6 +86,7 @@ func (t *Ingestion) Commit() error {
 	if t.err == nil {
 		t.err = t.writer.Merge([]byte(ingestionLedgerKey), operand)
 	}
+	defer t.store.hasDeletions.Store(true)
 	return t.store.endCommit(streamIndex, t.ingestTables())
 }
 

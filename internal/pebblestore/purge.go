@@ -48,15 +48,22 @@ func (s *Store) Purge(ctx context.Context) error {
 	for _, table := range tables {
 		lastSequence = max(lastSequence, table.LargestSeqNum)
 	}
-	for _, span := range divideKeySpace(tables) {
-		if err := s.database.Compact(ctx, span.Start, span.End, false); err != nil {
-			return fmt.Errorf("compact tables: %w", err)
-		}
+	if err := s.compactSpans(ctx, divideKeySpace(tables, purgeSpanBytes)); err != nil {
+		return err
 	}
 	if err := s.rewriteMovedTables(ctx, lastSequence); err != nil {
 		return err
 	}
 	return errors.Join(s.retireFiles(ctx), s.Err())
+}
+
+func (s *Store) compactSpans(ctx context.Context, spans []pebble.KeyRange) error {
+	for _, span := range spans {
+		if err := s.database.Compact(ctx, span.Start, span.End, false); err != nil {
+			return fmt.Errorf("compact tables: %w", err)
+		}
+	}
+	return nil
 }
 
 // flushMemTable writes a table, an edit of the MANIFEST and a new WAL, also if the store is idle.
@@ -73,15 +80,15 @@ func (s *Store) listTables(options ...pebble.SSTablesOption) ([]pebble.SSTableIn
 	return slices.Concat(levels...), err
 }
 
-// divideKeySpace returns adjacent spans, with inclusive ends, that cover tables.
-func divideKeySpace(tables []pebble.SSTableInfo) []pebble.KeyRange {
+// divideKeySpace returns adjacent spans, with inclusive ends and about spanBytes each, that cover tables.
+func divideKeySpace(tables []pebble.SSTableInfo, spanBytes uint64) []pebble.KeyRange {
 	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Largest.UserKey, b.Largest.UserKey) })
 	var spans []pebble.KeyRange
 	var byteCount uint64
 	start := []byte{0}
 	for index, table := range tables {
 		byteCount += table.Size
-		isComplete := byteCount >= purgeSpanBytes || index == len(tables)-1
+		isComplete := byteCount >= spanBytes || index == len(tables)-1
 		if end := table.Largest.UserKey; isComplete && !bytes.Equal(start, end) {
 			spans = append(spans, pebble.KeyRange{Start: start, End: end})
 			start = end

@@ -12,7 +12,10 @@ const (
 type Space struct {
 	// AvailableBytes excludes the reserve.
 	AvailableBytes uint64
-	StoreBytes     uint64
+	// FreeBytes includes it. IsCritical is set if they are less than half of the reserve.
+	FreeBytes  uint64
+	IsCritical bool
+	StoreBytes uint64
 	// LowDuration is the time for which less than the reserve has been free, rounded up.
 	LowDuration time.Duration
 }
@@ -33,10 +36,13 @@ func (s *Store) measureSpace() {
 	}
 	reserve := min(max(usage.TotalBytes/reserveFraction, minReserveBytes), usage.TotalBytes/4)
 	space := &Space{AvailableBytes: usage.AvailBytes - min(usage.AvailBytes, reserve), StoreBytes: s.storeBytes}
+	space.FreeBytes, space.IsCritical = usage.AvailBytes, usage.AvailBytes < reserve/2
 	if usage.AvailBytes < reserve {
 		space.LowDuration = driveCheckInterval
-		if previous := s.GetSpace(); previous != nil {
-			space.LowDuration += previous.LowDuration
+		if s.IsSpaceLow() {
+			space.LowDuration += s.GetSpace().LowDuration
+		} else {
+			s.hasDeletions.Store(true)
 		}
 	}
 	s.space.Store(space)

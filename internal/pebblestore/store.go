@@ -68,8 +68,10 @@ type Store struct {
 	failure       *failureLatch
 	hasQuarantine bool
 	space         atomic.Pointer[Space]
-	writeStall    writeStall
-	ledger        ledger
+	// hasDeletions is set if reclaimSpace may free something.
+	hasDeletions atomic.Bool
+	writeStall   writeStall
+	ledger       ledger
 	// isOpening is set during the pebble.Open that can write.
 	isOpening atomic.Bool
 	// predatesLedger is set before that pebble.Open if no start of release 0.3.0 or later has completed.
@@ -255,10 +257,14 @@ func (s *Store) Commit(batch *pebble.Batch, options *pebble.WriteOptions) error 
 	if err := s.Err(); err != nil { // After a fatal error of Pebble, a commit can block forever.
 		return err
 	}
+	hasDeletions := s.IsSpaceLow() && containsDeletion(batch) // The commit of a large batch empties it.
 	streamIndex, operand := s.ledger.beginCommit()
 	err := batch.Merge([]byte(batchLedgerKey), operand, nil)
 	if err == nil {
 		err = batch.Commit(options)
+	}
+	if hasDeletions {
+		s.hasDeletions.Store(true)
 	}
 	return s.endCommit(streamIndex, err)
 }
@@ -331,6 +337,7 @@ func (s *Store) MonitorDrive(ctx context.Context) {
 			s.checkTables()
 		}
 	})
+	tableChecks.Go(func() { s.runReclamation(ctx) })
 	ticker := time.NewTicker(driveCheckInterval)
 	defer ticker.Stop()
 	defer s.writeStall.set(false)

@@ -259,10 +259,11 @@
 //     marks it. It then serves nothing, also after a restart, until a snapshot has replaced its rows.
 //   - A replica lags by more than 64 MiB of log. It receives a snapshot. The install of one larger than 2 MiB flushes
 //     the store's memtable, while other groups continue to commit.
-//   - Less than the reserve is free: 2% of the drive, at least 256 MiB, at most a quarter. The store refuses
-//     snapshots and reports low space; deletes continue.
+//   - Less than the reserve is free: 2% of the drive, at least 256 MiB, at most a quarter. The store reports low
+//     space, takes only the snapshots of voters that fit, retains less log, and compacts after deletes, which continue.
+//     With half of the reserve spent, the only such store of its groups follows them only while they need it.
 //   - A virtual machine resumes from a snapshot of its memory. The witnesses that have heard it since refuse its
-//     messages. Its stores are moved to corrupt/ and start empty.
+//     messages. Its stores are moved to corrupt/ and start empty. If most voters resume, see Host.CheckCaller.
 //
 // Nothing cross-checks a few variables of a store: those of Raft, its clock, and the key span by which a leader
 // accepts an unconditional write. Its epoch floor and bucket state are checked against its map, which has a change

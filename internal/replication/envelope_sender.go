@@ -112,7 +112,7 @@ func (s *envelopeSender) sendEnvelope(p *peer) {
 	p.outbox.Sequence++
 	p.outbox.SyncCount = h.resumption.discloseSyncCount(p)
 	// An envelope that cannot be sent is lost like one that the network drops.
-	if h.logWriter.logStallTicks < diskStallTicks && h.Err() == nil &&
+	if h.logWriter.logStallTicks < diskStallTicks && !h.space.isSuspended && h.Err() == nil &&
 		h.methods.envelope.Send(h.config.Transport, p.nodeID, rpc.LaneRaft, &p.outbox, rpc.Payload{}) == nil {
 		h.metrics.sentEnvelopes.Inc()
 		h.metrics.sentMessages.Add(float64(len(p.outbox.Messages)))

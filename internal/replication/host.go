@@ -85,6 +85,7 @@ type Host struct {
 	pins           pinManager
 	resumption     resumptionDetector
 	groups         groupLoader
+	space          spaceGuard
 }
 
 // Open opens or creates the store, loads its replicas and starts serving peers.
@@ -160,6 +161,7 @@ func (h *Host) connectComponents() {
 	h.asyncWitnesses.host = h
 	h.resumption = resumptionDetector{host: h, disclosures: map[uint32]proof.Disclosure{}}
 	h.groups = groupLoader{host: h}
+	h.space.host = h
 }
 
 func (h *Host) registerHandlers() {

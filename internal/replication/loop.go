@@ -227,6 +227,7 @@ func (l *eventLoop) handleTick() {
 	l.hasDeadSite = liveness.HasDeadSite(h.peerTable.listLivenessPeers())
 	h.witness.tickEvidence()
 	h.detectSlowness()
+	h.space.handleTick()
 	h.router.expireEarlyMessages()
 	if h.tickCount%sweepIntervalTicks == 0 {
 		l.sweepReplicas()

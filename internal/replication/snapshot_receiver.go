@@ -29,6 +29,8 @@ type snapshotSession struct {
 	// abandoned is closed once the sender is known to have died or restarted.
 	abandoned   chan struct{}
 	isAbandoned bool
+	// usesReserve is set if the store was low on space at the offer.
+	usesReserve bool
 }
 
 type snapshotDelivery struct {
@@ -94,8 +96,8 @@ func (s *snapshotReceiver) addSnapshotSession(session *snapshotSession) error {
 			return fmt.Errorf("store is receiving an overlapping snapshot of group %d", other.offer.GroupDescriptor.GroupId)
 		}
 	}
-	if s.host.IsSpaceLow() {
-		return errors.New("store is low on space")
+	if err := s.host.space.admitSnapshot(session); err != nil {
+		return err
 	}
 	s.snapshotSessions[session.offer.SessionId] = session
 	return nil
@@ -191,6 +193,8 @@ func (s *snapshotReceiver) endSnapshotSession(session *snapshotSession) {
 
 func (s *snapshotReceiver) receiveSnapshot(session *snapshotSession) {
 	var stager *snapshotStager
+	var stagedBytes uint64
+	budgetBytes := s.host.space.computeSnapshotBudget(session)
 	for sequence := uint64(0); ; sequence++ {
 		var delivery snapshotDelivery
 		select {
@@ -208,10 +212,14 @@ func (s *snapshotReceiver) receiveSnapshot(session *snapshotSession) {
 			stager.originNodeID = s.findOrigin(session)
 			defer stager.Discard()
 		}
+		stagedBytes += uint64(len(payload))
 		var err error
 		switch {
 		case chunk.Sequence != sequence || chunk.PayloadCrc32C != computeChunkChecksum(payload):
 			err = fmt.Errorf("snapshot chunk %d is damaged or is not the expected chunk %d", chunk.Sequence, sequence)
+		case stagedBytes > budgetBytes:
+			err = fmt.Errorf("%w: the snapshot exceeds %d bytes", errSpaceLow, budgetBytes)
+			s.host.inbox.postTask(func() { s.host.space.recordExceededBudget(session.offer.GroupDescriptor.GroupId) })
 		case chunk.IsLast:
 			err = s.installSnapshot(session, stager, payload)
 		default:

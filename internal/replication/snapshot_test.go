@@ -153,8 +153,8 @@ func TestDivergedReplicaStaysMarkedAfterPowerLoss(t *testing.T) {
 	}
 	runCluster(t, clusterOptions{configure: configure}, func(t *testing.T, c *testCluster) {
 		c.put("key", "sound")
-		// A store that is low on space refuses the snapshot that would repair it.
-		c.Disk(divergedNodeID).TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 1 << 30})
+		// A store without space refuses the snapshot that would repair it.
+		c.Disk(divergedNodeID).TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30})
 		c.WaitUntil("space is low", c.Host(divergedNodeID).IsSpaceLow)
 		_, err := c.Host(1).CheckConsistency(t.Context(), rootGroupID)
 		requireNoError(t, err)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/testcluster"
-	"github.com/tristore/tristore/test/knownissue"
 )
 
 // An index drive has driveBytes, of which a store keeps reserveBytes free.
@@ -83,7 +82,6 @@ func (c client) getAppliedIndex(nodeIndex int) uint64 {
 // The deletions exceed the log that the leader retains, so the voters of the third site need a snapshot, which is empty.
 func TestFullVotersCatchUpWithDeletions(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the full voter on node \d has applied \d+ entries after 30 s`})
 	var drives indexDrives
 	runWithCluster(t, testcluster.Options{MaxLogBytes: 32 << 10, ModifyEnvironment: drives.install}, func(t *testing.T, c client) {
 		targets := generateLongTargets(1, 300)
@@ -104,10 +102,15 @@ func TestFullVotersCatchUpWithDeletions(t *testing.T) {
 	})
 }
 
-// The size of the stores depends on when they flush and compact.
 func TestIndexThatIsEmptiedDuringASiteOutageAcceptsPuts(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `an index without objects is still full after 60 s`, IsIntermittent: true})
+	for name, returnsSite := range map[string]bool{"the site returns": true, "the site stays down": false} {
+		t.Run(name, func(t *testing.T) { checkEmptiedIndex(t, returnsSite) })
+	}
+}
+
+func checkEmptiedIndex(t *testing.T, returnsSite bool) {
+	t.Parallel()
 	var drives indexDrives
 	runWithCluster(t, testcluster.Options{ModifyEnvironment: drives.install}, func(t *testing.T, c client) {
 		targets := generateLongTargets(1, 1000)
@@ -117,7 +120,9 @@ func TestIndexThatIsEmptiedDuringASiteOutageAcceptsPuts(t *testing.T) {
 		c.Crash(c.ListSite(2)...)
 		time.Sleep(10 * time.Second)
 		c.requireSuccesses("DELETE", targets)
-		c.Start(c.ListSite(2)...)
+		if returnsSite {
+			c.Start(c.ListSite(2)...)
+		}
 		time.Sleep(time.Minute)
 		if isIndexFull(c.send("PUT", bucketName+"/key", "")) {
 			t.Fatal("an index without objects is still full after 60 s")
@@ -129,7 +134,6 @@ func TestIndexThatIsEmptiedDuringASiteOutageAcceptsPuts(t *testing.T) {
 // The cluster has no spare. A store that keeps growing in its reserve fails once the drive has no space left.
 func TestOnlyFullIndexDriveStopsGrowing(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the full drive has grown by \d+ bytes`})
 	const fullNodeIndex, maxGrowthBytes = 8, 1 << 20
 	var drives indexDrives
 	runWithCluster(t, testcluster.Options{ModifyEnvironment: drives.install}, func(t *testing.T, c client) {
@@ -145,5 +149,24 @@ func TestOnlyFullIndexDriveStopsGrowing(t *testing.T) {
 		if growthBytes := drive.measureDirectory("/") - firstBytes; growthBytes > maxGrowthBytes {
 			t.Errorf("the full drive has grown by %d bytes, expected at most %d", growthBytes, maxGrowthBytes)
 		}
+	})
+}
+
+func TestSuspendedVoterReturnsWhenItsGroupNeedsIt(t *testing.T) {
+	t.Parallel()
+	const fullNodeIndex = 0
+	var drives indexDrives
+	runWithCluster(t, testcluster.Options{ModifyEnvironment: drives.install}, func(t *testing.T, c client) {
+		drives.filesystems[fullNodeIndex].fill(-reserveBytes + 16<<20)
+		time.Sleep(10 * time.Second)
+		suspendedIndex := c.getAppliedIndex(fullNodeIndex)
+		c.requireSuccess("PUT", bucketName+"/key", "content")
+		time.Sleep(time.Second)
+		if appliedIndex := c.getAppliedIndex(fullNodeIndex); appliedIndex != suspendedIndex {
+			t.Fatalf("the suspended voter has applied entry %d, expected %d", appliedIndex, suspendedIndex)
+		}
+		c.Crash(append(c.ListSite(2), c.ListSite(1)[0])...)
+		time.Sleep(5 * time.Second)
+		c.requireSuccess("HEAD", bucketName+"/key", "")
 	})
 }

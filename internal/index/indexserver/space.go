@@ -1,6 +1,9 @@
 package indexserver
 
 import (
+	"slices"
+
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/replication"
 )
@@ -27,14 +30,22 @@ func (s *Server) surveySpace() *spaceSurvey {
 
 // isRangeFull reports whether two voters are low on space, or one is and the live voters with space are no quorum.
 // A follower stores whatever its leader admits and can exhaust its store, which a range tolerates for one drive beside a site.
+// The voters of a site that is down do not count, because no deletion can reach them.
 func (v *spaceSurvey) isRangeFull(descriptor *replication.Descriptor) bool {
 	if len(v.lowSpaceNodes) == 0 {
 		return false
 	}
+	var hasLiveReplica [cluster.SiteCount]bool
+	for _, replica := range descriptor.Replicas {
+		hasLiveReplica[replica.Site] = hasLiveReplica[replica.Site] || v.loads[replica.NodeId] != nil
+	}
 	voterIDs := descriptor.VoterNodeIDs()
 	var lowCount, usableCount int
-	for _, nodeID := range voterIDs {
-		if v.lowSpaceNodes[nodeID] {
+	for _, replica := range descriptor.Replicas {
+		if !slices.Contains(voterIDs, replica.NodeId) || !hasLiveReplica[replica.Site] {
+			continue
+		}
+		if nodeID := replica.NodeId; v.lowSpaceNodes[nodeID] {
 			lowCount++
 		} else if v.loads[nodeID] != nil {
 			usableCount++
@@ -48,6 +59,7 @@ func (v *spaceSurvey) isRangeFull(descriptor *replication.Descriptor) bool {
 func (s *Server) checkSpace() {
 	survey := s.surveySpace()
 	s.space.Store(survey)
+	s.host.AllowSuspension(s.load.Load().SpaceLow && len(survey.lowSpaceNodes) == 1)
 	if !s.load.Load().SpaceLow {
 		return
 	}
