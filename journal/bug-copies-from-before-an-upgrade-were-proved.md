@@ -17,6 +17,8 @@ The nine index directories were copied at cluster version 6, and restored after 
 
 A store asks every node, whatever its map says. If it has named no witnesses, it waits for those that it would name, in two sites. A node of release 0.5.0 answers that it lacks the method, which counts, and is asked again.
 
+At first those witnesses needed no drives, because a new cluster formats them only once its stores run. A model that tested the fix then combined the restore with [a late mount](bug-witness-without-drives-proved-a-restore.md), and got old rows until the mount. They now need their drives unless the map, or control's own rows, show that they have formatted none.
+
 ## Test
 
 `TestRestoreFromBeforeAnUpgradeDeniesNoObject`. The original case on real processes now gets no answer from the restored stores.

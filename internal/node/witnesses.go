@@ -1,8 +1,6 @@
 package node
 
 import (
-	"slices"
-
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
 	controlclient "github.com/tristore/tristore/internal/control/client"
@@ -46,12 +44,8 @@ func (d witnessDirectory) ListNodes() (nodes []*clusterpb.Node) {
 	return nodes
 }
 
-func (d witnessDirectory) ListNodesWithDrives() []*clusterpb.Node {
-	hasDrive := map[uint32]bool{}
-	for _, registered := range d.control.Map().Drives {
-		hasDrive[registered.NodeId] = true
-	}
-	return slices.DeleteFunc(slices.Clone(d.ListNodes()), func(node *clusterpb.Node) bool { return !hasDrive[node.Id] })
+func (d witnessDirectory) FindNodesWithDrives() map[uint32]bool {
+	return nodewitness.FindDriveOwners(d.control.Map())
 }
 
 func (d witnessDirectory) SupportsAsyncWitnesses() bool {

@@ -40,7 +40,13 @@ func (w *asyncWitnesses) configure(nodeID uint32, config *replication.Config) {
 
 func (w *asyncWitnesses) SupportsAsyncWitnesses() bool { return true }
 
-func (w *asyncWitnesses) ListNodesWithDrives() []*clusterpb.Node { return w.ListNodes() }
+func (w *asyncWitnesses) FindNodesWithDrives() map[uint32]bool {
+	hasDrive := map[uint32]bool{}
+	for _, node := range w.ListNodes() {
+		hasDrive[node.Id] = true
+	}
+	return hasDrive
+}
 
 func (w *asyncWitnesses) ListNodes() (nodes []*clusterpb.Node) {
 	for _, member := range replicationtest.MakeMembers(replicationtest.VoterCount + 1)[:w.nodeCount] {

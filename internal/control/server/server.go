@@ -144,6 +144,10 @@ func (s *Server) openHost() error {
 	if err != nil {
 		return err
 	}
+	witnesses := s.config.AsyncWitnesses
+	if witnesses != nil {
+		witnesses = witnessDirectory{witnesses, s}
+	}
 	host, err := replication.Open(replication.Config{
 		Name: "control", FS: s.config.FS, Directory: s.config.Directory, Owner: owner,
 		Transport: s.transport, FirstMethod: firstReplicationMethod, Callers: rpc.ControlNodes, Application: application{s},
@@ -155,7 +159,7 @@ func (s *Server) openHost() error {
 		DriveWitness:     s.config.DriveWitness,
 		ListWitnessNodes: s.config.ListWitnessNodes,
 		KeepsWitnesses:   s.config.KeepsWitnesses,
-		AsyncWitnesses:   s.config.AsyncWitnesses,
+		AsyncWitnesses:   witnesses,
 		Observer:         s.config.Observer,
 		// No object request waits for control, and every node must register with a new leader.
 		DisablesEarlyFailover: true,
@@ -166,6 +170,24 @@ func (s *Server) openHost() error {
 	}
 	s.host = host
 	return nil
+}
+
+// witnessDirectory takes the drives from the local replica, because the node has no map until control has a leader.
+type witnessDirectory struct {
+	nodewitness.NodeDirectory
+	server *Server
+}
+
+func (d witnessDirectory) FindNodesWithDrives() map[uint32]bool {
+	if hasDrive := d.NodeDirectory.FindNodesWithDrives(); hasDrive != nil {
+		return hasDrive
+	}
+	if machine := d.server.machine.Load(); machine != nil {
+		if hasDrive := nodewitness.FindDriveOwners(machine.Map()); hasDrive != nil {
+			return hasDrive
+		}
+	}
+	return map[uint32]bool{} // The cluster is being created.
 }
 
 // runConsistencyChecks compares the replicas of the control group once per audit period.

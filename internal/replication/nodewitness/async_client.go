@@ -20,14 +20,29 @@ import (
 // The rounds of a survey are separated by a tenth of its age, and at most by maxSurveyInterval.
 const maxSurveyInterval = 10 * time.Second
 
+// unknownMethodAnswer stands for the answer of a node that runs an earlier release, or is starting. It is immutable.
+var unknownMethodAnswer = &pb.SyncCounterList{LacksDrive: true}
+
 // NodeDirectory describes the cluster to an AsyncClient. Its methods are called concurrently, and must not block.
 type NodeDirectory interface {
 	// ListNodes returns every node, this one included. It needs no control.
 	ListNodes() []*clusterpb.Node
-	// ListNodesWithDrives returns those of ListNodes that have formatted a drive.
-	ListNodesWithDrives() []*clusterpb.Node
+	// FindNodesWithDrives returns the result of FindDriveOwners for the best known map.
+	FindNodesWithDrives() map[uint32]bool
 	// SupportsAsyncWitnesses reports whether the cluster version is known to allow them.
 	SupportsAsyncWitnesses() bool
+}
+
+// FindDriveOwners returns the IDs of the nodes that have formatted a drive, or nil if m is the empty map.
+func FindDriveOwners(m *cluster.Map) map[uint32]bool {
+	if m.Version == 0 {
+		return nil
+	}
+	hasDrive := map[uint32]bool{}
+	for _, registered := range m.Drives {
+		hasDrive[registered.NodeId] = true
+	}
+	return hasDrive
 }
 
 // AsyncStore is the store for which an AsyncClient runs. Its methods are called concurrently.
@@ -166,7 +181,9 @@ func (c *AsyncClient) Run(ctx context.Context) {
 // chooseRecipient updates the witnesses, and returns the one whose turn it is, or 0.
 func (c *AsyncClient) chooseRecipient(ctx context.Context, round int) uint32 {
 	if c.config.Nodes.SupportsAsyncWitnesses() {
-		planned := chooseStorageNodes(c.config.Nodes.ListNodesWithDrives(), c.storeID, asyncWitnessesPerSite)
+		hasDrive := c.config.Nodes.FindNodesWithDrives()
+		candidates := slices.DeleteFunc(slices.Clone(c.config.Nodes.ListNodes()), func(node *clusterpb.Node) bool { return !hasDrive[node.Id] })
+		planned := chooseStorageNodes(candidates, c.storeID, asyncWitnessesPerSite)
 		if !slices.EqualFunc(planned, c.ListWitnesses(), (*pb.StopWitness).EqualVT) {
 			c.witnesses.Store(&planned)
 			_ = c.config.Store.SyncState(ctx) // It fails only when the run ends.
@@ -220,14 +237,21 @@ func (c *AsyncClient) runSurvey(ctx context.Context) {
 // listAwaitedWitnesses returns the witnesses without which the survey is incomplete.
 //
 // A store that has named none may be a copy from before it did, as from before an upgrade. It waits for the ones that it
-// would name. Those need no drives, which a new cluster formats only once its stores run.
-func (c *AsyncClient) listAwaitedWitnesses(named []*pb.StopWitness, nodes []*clusterpb.Node, answers map[uint32]*pb.SyncCounterList) []uint32 {
-	isTrusted := selectTrustedNodes(answers, c.config.IsCopy)
-	if len(named) == 0 {
-		return listMissingWitnesses(chooseStorageNodes(nodes, c.storeID, asyncWitnessesPerSite), nodes, isTrusted)
+// would name. A node that is known to have formatted no drive needs none, because it does so only once the stores run.
+func (c *AsyncClient) listAwaitedWitnesses(witnesses []*pb.StopWitness, nodes []*clusterpb.Node, answers map[uint32]*pb.SyncCounterList) []uint32 {
+	var hasDrive map[uint32]bool
+	isNamed := len(witnesses) > 0
+	if !isNamed {
+		witnesses, hasDrive = chooseStorageNodes(nodes, c.storeID, asyncWitnessesPerSite), c.config.Nodes.FindNodesWithDrives()
 	}
-	maps.DeleteFunc(isTrusted, func(nodeID uint32, _ bool) bool { return answers[nodeID].LacksMostDrives })
-	return listMissingWitnesses(named, nodes, isTrusted)
+	isTrusted := selectTrustedNodes(answers, c.config.IsCopy)
+	maps.DeleteFunc(isTrusted, func(nodeID uint32, _ bool) bool {
+		if answers[nodeID] == unknownMethodAnswer {
+			return isNamed
+		}
+		return answers[nodeID].LacksMostDrives && (hasDrive == nil || hasDrive[nodeID])
+	})
+	return listMissingWitnesses(witnesses, nodes, isTrusted)
 }
 
 // surveyNodes asks those of nodes that have not answered from all their drives, and records the answers.
@@ -240,8 +264,8 @@ func (c *AsyncClient) surveyNodes(ctx context.Context, nodes []*clusterpb.Node, 
 				switch response, err := c.exchangeCounters(ctx, node.Id, nil); {
 				case err == nil:
 					responses[index] = response
-				case errors.Is(err, rpc.ErrUnknownMethod): // The node runs an earlier release, or is starting.
-					responses[index] = &pb.SyncCounterList{LacksDrive: true, LacksMostDrives: true}
+				case errors.Is(err, rpc.ErrUnknownMethod):
+					responses[index] = unknownMethodAnswer
 				}
 			})
 		}
