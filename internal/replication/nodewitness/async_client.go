@@ -249,7 +249,7 @@ func (c *AsyncClient) listAwaitedWitnesses(witnesses []*pb.StopWitness, nodes []
 		if answers[nodeID] == unknownMethodAnswer {
 			return isNamed
 		}
-		return answers[nodeID].LacksMostDrives && (hasDrive == nil || hasDrive[nodeID])
+		return answers[nodeID].LacksAllDrives && (hasDrive == nil || hasDrive[nodeID])
 	})
 	return listMissingWitnesses(witnesses, nodes, isTrusted)
 }

@@ -187,7 +187,7 @@ func (t *CounterTable) listCounters(storeID uint64) *pb.SyncCounterList {
 	if stored := t.stored[storeID]; stored != nil {
 		counters, response.IsCopy = slices.Clone(stored.counters), stored.isCopy && stored.publishedRunID == 0
 		response.LacksDrive = stored.driveCount < t.drives.CountDrives()
-		response.LacksMostDrives = response.LacksDrive && 2*stored.driveCount <= t.drives.CountDrives()
+		response.LacksAllDrives = response.LacksDrive && stored.driveCount == 0
 	}
 	t.mutex.Unlock()
 	for _, list := range t.decodeSets() {

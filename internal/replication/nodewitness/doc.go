@@ -29,7 +29,7 @@
 // commit waits for either.
 //
 // These counters prove nothing, but each was durable, so a store that lacks one was restored. Before anything may prove
-// a store, it asks every node, and waits for one of its storage nodes, with most of its drives, in each of two sites. It
+// a store, it asks every node, and waits for one of its storage nodes, with a readable drive, in each of two sites. It
 // keeps asking those that were silent or lacked a drive. A node also greets a store with its counters of it, which finds
 // a process that has resumed from a snapshot. If the birth times of their files show that both the store and a witness are copies, only original witnesses
 // count. See journal/asynchronous-witnesses.md.

@@ -811,11 +811,11 @@ type SyncCounterList struct {
 	IsCopy bool `protobuf:"varint,2,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	// In a SyncCounterSet: the node of each counter.
 	NodeIds []uint32 `protobuf:"fixed32,3,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
-	// In a response: the node has yet to read one of its drives, or at least half of them.
-	LacksDrive      bool `protobuf:"varint,4,opt,name=lacks_drive,json=lacksDrive,proto3" json:"lacks_drive,omitempty"`
-	LacksMostDrives bool `protobuf:"varint,5,opt,name=lacks_most_drives,json=lacksMostDrives,proto3" json:"lacks_most_drives,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In a response: the node has yet to read one of its drives, or any of them.
+	LacksDrive     bool `protobuf:"varint,4,opt,name=lacks_drive,json=lacksDrive,proto3" json:"lacks_drive,omitempty"`
+	LacksAllDrives bool `protobuf:"varint,5,opt,name=lacks_all_drives,json=lacksAllDrives,proto3" json:"lacks_all_drives,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SyncCounterList) Reset() {
@@ -876,9 +876,9 @@ func (x *SyncCounterList) GetLacksDrive() bool {
 	return false
 }
 
-func (x *SyncCounterList) GetLacksMostDrives() bool {
+func (x *SyncCounterList) GetLacksAllDrives() bool {
 	if x != nil {
-		return x.LacksMostDrives
+		return x.LacksAllDrives
 	}
 	return false
 }
@@ -1126,14 +1126,14 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"\x0eSyncCounterSet\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1a\n" +
-	"\bcounters\x18\x03 \x01(\fR\bcounters\"\xd1\x01\n" +
+	"\bcounters\x18\x03 \x01(\fR\bcounters\"\xcf\x01\n" +
 	"\x0fSyncCounterList\x12=\n" +
 	"\bcounters\x18\x01 \x03(\v2!.tristore.replication.SyncCounterR\bcounters\x12\x17\n" +
 	"\ais_copy\x18\x02 \x01(\bR\x06isCopy\x12\x19\n" +
 	"\bnode_ids\x18\x03 \x03(\aR\anodeIds\x12\x1f\n" +
 	"\vlacks_drive\x18\x04 \x01(\bR\n" +
-	"lacksDrive\x12*\n" +
-	"\x11lacks_most_drives\x18\x05 \x01(\bR\x0flacksMostDrives\"o\n" +
+	"lacksDrive\x12(\n" +
+	"\x10lacks_all_drives\x18\x05 \x01(\bR\x0elacksAllDrives\"o\n" +
 	"\x0eCounterRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12B\n" +
 	"\tpublished\x18\x02 \x01(\v2$.tristore.replication.SyncCounterSetR\tpublished\"\xb7\x03\n" +

@@ -293,7 +293,7 @@ func (m *SyncCounterList) CloneVT() *SyncCounterList {
 	r := new(SyncCounterList)
 	r.IsCopy = m.IsCopy
 	r.LacksDrive = m.LacksDrive
-	r.LacksMostDrives = m.LacksMostDrives
+	r.LacksAllDrives = m.LacksAllDrives
 	if rhs := m.Counters; rhs != nil {
 		tmpContainer := make([]*SyncCounter, len(rhs))
 		for k, v := range rhs {
@@ -794,7 +794,7 @@ func (this *SyncCounterList) EqualVT(that *SyncCounterList) bool {
 	if this.LacksDrive != that.LacksDrive {
 		return false
 	}
-	if this.LacksMostDrives != that.LacksMostDrives {
+	if this.LacksAllDrives != that.LacksAllDrives {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1624,9 +1624,9 @@ func (m *SyncCounterList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LacksMostDrives {
+	if m.LacksAllDrives {
 		i--
-		if m.LacksMostDrives {
+		if m.LacksAllDrives {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2128,7 +2128,7 @@ func (m *SyncCounterList) SizeVT() (n int) {
 	if m.LacksDrive {
 		n += 2
 	}
-	if m.LacksMostDrives {
+	if m.LacksAllDrives {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3907,7 +3907,7 @@ func (m *SyncCounterList) UnmarshalVT(dAtA []byte) error {
 			m.LacksDrive = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LacksMostDrives", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksAllDrives", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3924,7 +3924,7 @@ func (m *SyncCounterList) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.LacksMostDrives = bool(v != 0)
+			m.LacksAllDrives = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -319,6 +319,22 @@ func TestWitnessesWithoutTheirDrivesProveNoStore(t *testing.T) {
 	})
 }
 
+// Added drives look the same, because they are formatted only once control runs.
+func TestWitnessesWithOneOfTheirDrivesNeedNoOperator(t *testing.T) {
+	runWithDedicatedNodes(t, func(_ *testing.T, c dedicatedCluster) {
+		c.Crash(c.ListNodes()...)
+		for _, nodeIndex := range c.storage {
+			c.Disks(nodeIndex).Drives[0].Fail()
+		}
+		c.Start(c.ListNodes()...)
+		time.Sleep(5 * time.Second)
+		c.WaitUntil(c.Node(firstGatewayIndex).Control.HeartbeatError)
+		if c.FindHost(c.metadata[0], node.IndexStoreDirectory).ListReplicas()[0].LeaderNodeID == 0 {
+			c.T.Fatal("the index has no leader")
+		}
+	})
+}
+
 // The copies name no witness, and their map has a cluster version without any.
 func TestRestoreFromBeforeAnUpgradeDeniesNoObject(t *testing.T) {
 	var isUpgraded atomic.Bool
