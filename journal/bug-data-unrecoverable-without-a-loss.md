@@ -32,3 +32,9 @@ is blocked.
 
 A real loss has the new finding until the search ends. An unacknowledged stripe still makes health critical for that
 time.
+
+## A second path
+
+A [check of release 0.4.0](checks-0.4.0.md) saw the finding once while drives were only absent, and kept no rows. A later reading of every place that sets the mark found one that lacked this fix.
+The collector marks a quarantined extent that it cannot read and that has too many missing slots, as it does when absent drives were replaced. If a recovery then ended the quarantine, health reported lost objects before any search.
+That mark now leaves the extent unassessed too, which `TestQuarantinedExtentWithAbsentDrivesIsNotAssessedAsLost` requires. Whether it was the path of that run is unknown.

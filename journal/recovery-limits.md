@@ -31,3 +31,10 @@ A writer could narrow the case of an overflow, by keeping the digests at the sta
 So the exposure cannot be closed, and the report would be the same.
 
 `recover` reports the gap with its keys and interval, and exits with 2. The checkpoint that follows each overflow ends the exposure, because the rows then come from one history.
+
+## Two reports that did not recur
+
+The [check of release 0.4.0](checks-0.4.0.md) saw a `recover` that did not return within 150 s, DELETEs that got status 500 during an upgrade, and an `undelete` that missed seven keys after an upgrade from 0.3.0.
+On nine processes and a saturated machine, 300 objects were deleted during an upgrade from 0.5.0, site by site. No DELETE got status 500, and `undelete` restored all of them without a gap.
+Four recoveries followed, each after three kills of all nodes and with empty index directories. They took 7 to 15 s, and lost nothing. That is one run, and it does not explain the reports.
+One [endless wait](bug-recovery-waited-for-superseded-replicas.md) of a recovery was found separately.

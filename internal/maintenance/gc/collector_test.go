@@ -13,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive/drivetest"
+	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/extenttest"
 	"github.com/tristore/tristore/internal/extent/format"
@@ -224,4 +225,25 @@ func TestFailedScanProvesNothing(t *testing.T) {
 			f.requireState(state)
 		})
 	}
+}
+
+// Health reports an assessed, undecodable extent as lost data, and a recovery can end its quarantine before any search.
+func TestQuarantinedExtentWithAbsentDrivesIsNotAssessedAsLost(t *testing.T) {
+	runWithExtent(t, func(f *fixture) {
+		period := f.startQuarantine()
+		_, err := cluster.ModifyExtent(f.t.Context(), f.Table, f.requireState(clusterpb.Extent_QUARANTINED), func(row *clusterpb.Extent) bool {
+			row.RepackReason = clusterpb.RepackReason_COMPACT
+			row.SetMissingSlots(erasure.AllSlots(len(f.drives.Nodes)))
+			return true
+		})
+		f.requireNoError(err)
+		for _, node := range f.drives.Nodes {
+			node.Stop()
+		}
+		f.requireNoError(f.collectAfter(period))
+		row, err := f.Table.GetExtent(f.t.Context(), f.row.Id)
+		if err != nil || !row.Unrecoverable || row.RepackReason != clusterpb.RepackReason_UNASSESSED {
+			f.t.Errorf("the row is {%v} with error %v, expected an undecodable extent that awaits its assessment", row, err)
+		}
+	})
 }

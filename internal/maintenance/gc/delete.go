@@ -99,7 +99,7 @@ func (c *collector) endQuarantine(ctx context.Context, row *clusterpb.Extent) er
 		return err
 	}
 	_, err = cluster.ModifyExtent(ctx, c.Table, row, func(current *clusterpb.Extent) bool {
-		current.Unrecoverable = true
+		current.Unrecoverable, current.RepackReason = true, clusterpb.RepackReason_UNASSESSED // No object is known to be lost.
 		return current.State == clusterpb.Extent_QUARANTINED
 	})
 	return err
