@@ -30,7 +30,7 @@ Before the store serves that request, it compares those counters, and those of t
 
 A false alarm is impossible, because a store reports only a count that it has not issued. The model `TestAsynchronousWitnessContradictsExactlyTheResumedProcesses` has no false report, and misses lost syncs only with equal nonces.
 
-Two mistakes were found on the way. A witness recorded a publication before it answered, and returned only the highest count of a run, so a process that had overtaken erased the evidence. And a `sync.Once` for the check stopped the simulated clock.
+Three mistakes were found on the way. A single contradicted store kept its idle ranges, because only a request starts a hand-off (`TestIdleRangesLeaveAStoreThatRefusesItsClients`). A witness recorded a publication before it answered, and returned only the highest count of a run, so a process that had overtaken erased the evidence. And a `sync.Once` for the check stopped the simulated clock.
 
 ## What remains
 

@@ -144,6 +144,13 @@ func (a *asyncWitnesses) handleTick() {
 	if e.state.HasLateRollback {
 		a.stopRestoredMajorities()
 	}
+	if a.isOutdated.Load() {
+		for _, r := range h.replicaTable.ordered {
+			if r.leader != nil {
+				r.wake() // No request reaches a quiescent leader any more.
+			}
+		}
+	}
 }
 
 // stopRestoredMajorities stops the groups that may have elected a leader before a witness reported their restore. If fewer

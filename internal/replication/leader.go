@@ -93,7 +93,7 @@ func (l *leaderState) tickLeader() bool {
 		return true
 	}
 	l.proposeConfirmation()
-	if mustTransfer := l.needsNewTerm || !r.may(canLead) || r.host.isDraining; mustTransfer || l.shouldHandOff() {
+	if mustTransfer := l.needsNewTerm || !r.may(canLead) || r.host.isDraining || r.host.asyncWitnesses.isOutdated.Load(); mustTransfer || l.shouldHandOff() {
 		if mustTransfer || !r.campaigner.isHeldDown() {
 			l.transferToSuccessor()
 		}

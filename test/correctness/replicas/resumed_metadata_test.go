@@ -1,6 +1,7 @@
 package replicas
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -14,11 +15,11 @@ import (
 
 var exchangeCountersMethod = rpc.NewMethod[pb.CounterRequest, pb.SyncCounterList](912, "witness.ExchangeCounters", rpc.IndexNodes)
 
-// recordOriginalCounters gives witnesses a count of each index store that its process has not issued, as after a resumption
+// recordOriginalCounters gives witnesses a count of each resumed index store that its process has not issued, as after a resumption
 // from a snapshot. A test cannot copy the memory of a node.
-func (c dedicatedCluster) recordOriginalCounters(witnesses []int, changeCount func(uint64) uint64) {
+func (c dedicatedCluster) recordOriginalCounters(resumed, witnesses []int, changeCount func(uint64) uint64) {
 	var calls errgroup.Group
-	for _, nodeIndex := range c.metadata {
+	for _, nodeIndex := range resumed {
 		set, list := c.FindHost(nodeIndex, node.IndexStoreDirectory).GetSyncCounters().CloneVT(), &pb.SyncCounterList{}
 		fixture.RequireNoError(c.T, list.UnmarshalVT(set.Counters))
 		list.Counters[0].SyncCount = changeCount(list.Counters[0].SyncCount)
@@ -54,7 +55,7 @@ func TestResumedVotersServeNoReadBeforeTheirNextPublication(t *testing.T) {
 				if test.isGatewayWitness {
 					witnesses = c.gateways[:1]
 				}
-				c.recordOriginalCounters(witnesses, test.changeCount)
+				c.recordOriginalCounters(c.metadata, witnesses, test.changeCount)
 				for _, nodeID := range c.ListNodeIDs(c.metadata...) {
 					c.Network.ResetConnections(nodeID)
 				}
@@ -81,5 +82,21 @@ func TestBrokenConnectionsStopNoVoter(t *testing.T) {
 			c.RequireKeys(gatewayIndex, keys, nil)
 			time.Sleep(rpc.GreetingIdleTime)
 		}
+	})
+}
+
+func TestIdleRangesLeaveAStoreThatRefusesItsClients(t *testing.T) {
+	runWithDedicatedNodes(t, func(_ *testing.T, c dedicatedCluster) {
+		keys := c.PutObjects(firstGatewayIndex, "old", 1)
+		time.Sleep(rpc.GreetingIdleTime)
+		leaders := slices.DeleteFunc(slices.Clone(c.metadata), func(nodeIndex int) bool {
+			return !c.FindHost(nodeIndex, node.IndexStoreDirectory).ListReplicas()[0].IsLeader
+		})
+		c.recordOriginalCounters(leaders, c.storage, func(count uint64) uint64 { return count + 1<<32 })
+		time.Sleep(3 * time.Second)
+		if c.FindHost(leaders[0], node.IndexStoreDirectory).ListReplicas()[0].IsLeader {
+			c.T.Error("the store that refuses its clients still leads its range")
+		}
+		c.RequireKeys(firstGatewayIndex, append(keys, c.PutObjects(firstGatewayIndex, "new", 1)...), nil)
 	})
 }
