@@ -40,7 +40,15 @@ A boundary now moves by up to an eighth of a child, if that shortens it by more 
 | The same with a million accounts | 0 | 0 | 1.01 |
 | By size, 100 accounts | 2 or 3 of 4 | 0 | Not measured |
 
-The split is as prompt as before. `TestBoundariesLieBetweenAccounts` and `TestSplitBySizeLiesBetweenAccounts` fail without the change.
+On real processes with a limit of 150 writes per range, three alternating runs of 8 s gave these sums. The samples are smaller there, and an account that has a quarter of a child's load is still divided.
+
+| Accounts | Boundaries with a whole name, before | After |
+| --- | --- | --- |
+| 300 | 15 of 44 | 0 of 43 |
+| 60 | 26 of 33 | 7 of 38; the worst run had 5 of 17 |
+
+With a limit of 60, the 60 accounts needed about 30 ranges, and the change gained nothing. The triggers of a split are unchanged.
+`TestBoundariesLieBetweenAccounts` and `TestSplitBySizeLiesBetweenAccounts` fail without the change.
 
 **What remains.** Every key between two keys starts with their common prefix. No split can therefore divide one hot or large account without storing its name, and the same holds for neighbors that differ only in the last byte.
 `admin split` stores the operator's key, and the boundaries of earlier releases stay. Only a later change of the boundary could remove those.
