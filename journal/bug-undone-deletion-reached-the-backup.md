@@ -25,7 +25,8 @@ The stored state is still one cursor, before the oldest waiting deletion.
 
 Null versions share one ID, so their deletion covers copies by date, up to the next upload. The first form noted that upload only in the last deletion. After two null markers in a row, the first then removed the copy of a later upload. The property test found that in 2 of its first 48 seeds.
 
-Seed 3272 of the property test later found that a second deletion of the null version, even a marker that replaced nothing, still removed the copies of a first one that was undone. It now covers only the versions between the two; `TestLaterNullMarkerKeepsCopiesOfUndoneDeletion` shows that.
+Seed 3272 of the property test later found that a second deletion of the null version, even a marker that replaced nothing, still removed the copies of a first one that was undone. A lower bound for the dates that it covers fixed that case, but seed 5003 found that an earlier deletion with the same ETag was taken for the undone one.
+ETags identify no null version, so its undelete now cancels all pending deletions of the key's null versions. The copy of an unrelated one then stays until the key's next deletion. `TestLaterNullMarkerKeepsCopiesOfUndoneDeletion` and `TestEarlierDeletionWithSameETagHidesNoUndelete` have those cases.
 
 ## Test
 

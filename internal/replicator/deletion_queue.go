@@ -30,8 +30,6 @@ type deletion struct {
 	undoTime, supersessionTime time.Time
 	// nextUploadMs is the earliest date of the key's later null versions.
 	nextUploadMs int64
-	// firstNullMs follows the dates of the null versions whose own deletion, an earlier one, was undone.
-	firstNullMs int64
 
 	// batch, unless nil, is applying the deletion.
 	batch *batch
@@ -40,11 +38,6 @@ type deletion struct {
 	// repeatAge, unless zero, is the age of the event at which the deletion is repeated. nextRepeatAge replaces it once batch has succeeded.
 	repeatAge, nextRepeatAge time.Duration
 	isDone                   bool
-}
-
-// getLastNullMs returns the latest date of the null versions that the deletion covers.
-func (d *deletion) getLastNullMs() int64 {
-	return min(d.Time.Add(maxDateLead).UnixMilli(), d.nextUploadMs-1)
 }
 
 // keyDeletions has the deletions of one key, oldest first.
@@ -134,26 +127,15 @@ func (q *deletionQueue) observe(event *feed.Event) {
 	}
 }
 
-// undo cancels the deletions of the version that event has brought back. A null version can return with another date or ID.
+// undo cancels the deletions of the version that event has brought back. A null version can return with another date or ID,
+// several can have one ETag, and the event of a null delete marker does not describe the one that it has replaced. So unless
+// its ID identifies the version, undo cancels every deletion of a null version.
 func (k *keyDeletions) undo(event *feed.Event) {
-	isExplained := event.IsDeleteMarker
-	var firstNullMs int64
+	isIdentified := event.IsDeleteMarker || event.VersionID != object.NullVersionID &&
+		slices.ContainsFunc(k.all, func(d *deletion) bool { return d.VersionID == event.VersionID && d.undoTime.IsZero() })
 	for _, d := range k.all {
-		if d.firstNullMs = max(d.firstNullMs, firstNullMs); !d.undoTime.IsZero() {
-			continue
-		}
-		if d.VersionID != object.NullVersionID && d.VersionID == event.VersionID || d.VersionID == object.NullVersionID && !event.IsDeleteMarker && d.ETag == event.ETag {
-			if d.undoTime, isExplained = event.Time, true; d.VersionID == object.NullVersionID {
-				firstNullMs = d.getLastNullMs() + 1
-			}
-		}
-	}
-	if isExplained {
-		return
-	}
-	// The event of a null delete marker does not describe the version that it has replaced, and an undelete can return an earlier one.
-	for _, d := range k.all {
-		if d.undoTime.IsZero() && d.deletesVersion && d.VersionID == object.NullVersionID {
+		isNull := d.VersionID == object.NullVersionID
+		if d.undoTime.IsZero() && (isNull && !isIdentified || !isNull && d.VersionID == event.VersionID) {
 			d.undoTime = event.Time
 		}
 	}

@@ -201,7 +201,7 @@ func (d *deleter) describeDeletion(w *worker, pending *deletion, proofTime time.
 	}
 	if pending.deletesVersion {
 		due.versionID, due.etag, due.isProved = pending.VersionID, pending.ETag, isStanding
-		due.firstNullMs, due.lastNullMs = pending.firstNullMs, pending.getLastNullMs()
+		due.lastNullMs = min(pending.Time.Add(maxDateLead).UnixMilli(), pending.nextUploadMs-1)
 		due.mayBeSent = mayBeSentUntil(d.resumeTime) && (isStanding || mayBeSentUntil(pending.undoTime))
 	}
 	if pending.deletesKey && pending.supersessionTime.IsZero() {

@@ -18,8 +18,8 @@ type dueDeletion struct {
 	versionID, etag string
 	// isProved means that the deletion of versionID has stood for the delay.
 	isProved bool
-	// firstNullMs and lastNullMs bound the dates of the null versions that a deletion with their ID covers.
-	firstNullMs, lastNullMs int64
+	// lastNullMs is the latest date of the null versions that a deletion with their ID covers.
+	lastNullMs int64
 	// removesMarkers permits the removal of the key's delete markers once no version is left.
 	removesMarkers bool
 	// keyDeletedUntil, unless zero, means that the key has been deleted for the delay, and had no upload from then until this time.
@@ -76,7 +76,7 @@ func (c *comparison) hasDeletion(version *remoteVersion, condition func(dueDelet
 		return slices.ContainsFunc(restoredIDs, func(versionID string) bool { return slices.ContainsFunc(c.deletionsByID[versionID], condition) })
 	}
 	return source.bucketID == c.bucket.Id && slices.ContainsFunc(c.deletionsByID[source.versionID], func(due dueDeletion) bool {
-		return condition(due) && (due.versionID != object.NullVersionID || due.firstNullMs <= source.modifiedMs && source.modifiedMs <= due.lastNullMs)
+		return condition(due) && (due.versionID != object.NullVersionID || source.modifiedMs <= due.lastNullMs)
 	})
 }
 

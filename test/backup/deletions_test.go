@@ -232,3 +232,25 @@ func TestLaterNullMarkerKeepsCopiesOfUndoneDeletion(t *testing.T) {
 		}
 	})
 }
+
+func TestEarlierDeletionWithSameETagHidesNoUndelete(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(15*time.Second, true, withoutMarkers)
+		f.setVersioning(source, types.BucketVersioningStatusSuspended)
+		f.putObject(source, "key", "same")
+		f.deleteObject(source, "key", new("null"))
+		for _, content := range []string{"overwritten", "same"} {
+			time.Sleep(2 * time.Second)
+			f.putObject(source, "key", content)
+		}
+		time.Sleep(2 * time.Second)
+		deletionTime := time.Now()
+		time.Sleep(time.Second)
+		f.deleteObject(source, "key", nil)
+		f.undelete("key", deletionTime)
+		time.Sleep(35 * time.Second)
+		if history := f.readHistories(target, describeContent)["key"]; !slices.Contains(history, "overwritten") {
+			f.t.Errorf("the target has %q, expected the version that preceded the undone deletion", history)
+		}
+	})
+}
