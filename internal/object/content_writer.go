@@ -106,19 +106,19 @@ func (w *contentWriter) write(ctx context.Context, content Content) (storedConte
 	}
 	// An empty object of the system bucket needs no drive, so that the segments of feeds expire in a full cluster.
 	if size == 0 && w.owner.BucketID != cluster.SystemBucketID {
-		return stored, w.writeEmptyMarker(ctx)
+		return stored, translateError(writeEmptyMarker(ctx, w.upload, w.owner))
 	}
 	return stored, nil
 }
 
 // writeEmptyMarker returns once the marker is durable. The content does not refer to it.
-func (w *contentWriter) writeEmptyMarker(ctx context.Context) error {
+func writeEmptyMarker(ctx context.Context, upload *writer.Upload, owner format.Owner) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	marker := format.NewEmptyMarker(w.owner)
+	marker := format.NewEmptyMarker(owner)
 	defer marker.Data.Release()
-	_, err := w.upload.Append(marker).Wait(ctx)
-	return translateError(err)
+	_, err := upload.Append(marker).Wait(ctx)
+	return err
 }
 
 // receiveBody reads the whole body, and returns its size.

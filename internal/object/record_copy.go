@@ -22,17 +22,22 @@ const (
 )
 
 // prepareCommit returns the epoch for a commit of locators, which upload has written. It first replaces those that
-// have fallen below the durability rule by the locators of copies.
+// have fallen below the durability rule by the locators of copies. Without locators, the only record of upload is an empty marker.
 func (s *Store) prepareCommit(ctx context.Context, upload *writer.Upload, owner format.Owner, locators []*clusterpb.Locator) (epoch uint64, err error) {
 	for rewriteCount := 0; ; rewriteCount++ {
 		if epoch, err = upload.PrepareCommit(ctx); err == nil {
 			return epoch, nil
 		}
 		var weak writer.WeakStripes
-		if !errors.As(err, &weak) || rewriteCount == maxRewriteCount || len(locators) == 0 {
+		if !errors.As(err, &weak) || rewriteCount == maxRewriteCount {
 			return 0, err
 		}
-		if err := s.rewriteWeakRecords(ctx, upload, owner, locators, weak); err != nil {
+		if len(locators) == 0 {
+			err = writeEmptyMarker(ctx, upload, owner)
+		} else {
+			err = s.rewriteWeakRecords(ctx, upload, owner, locators, weak)
+		}
+		if err != nil {
 			return 0, fmt.Errorf("%w: %s", extent.ErrUnavailable, err.Error()) // The client still has the bytes.
 		}
 		upload.ExcludeStripes(weak)
