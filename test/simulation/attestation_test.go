@@ -43,9 +43,10 @@ func listSurvivingVoters(hosts map[uint32]*replication.Host, descriptor *replica
 }
 
 // attestStores is the operator's statement that the surviving index disks were not rolled back. It is made only if
-// health keeps asking for it, and only in the two states for which the manual says so.
+// health keeps asking for it, and only in the three states for which the manual says so.
 func (s *simulation) attestStores() {
-	if len(s.plan.suspectIndexDisks) < placement.VotersPerSite || !s.isEvidenceMissing() {
+	hasLostSite := len(s.plan.suspectIndexDisks) >= placement.VotersPerSite
+	if !hasLostSite && !s.hasRemovedNodes() || !s.isEvidenceMissing() {
 		s.missingEvidenceStart = time.Time{}
 		return
 	}
@@ -57,8 +58,14 @@ func (s *simulation) attestStores() {
 	}
 	for _, role := range replicatedRoles {
 		hosts, _ := listHosts(s.cluster, role)
+		// One command names all of these stores, so the first attestation must not change the decision for the others.
+		isBesideRemovedVoters := map[uint32]bool{}
 		for nodeID, host := range hosts {
-			if !s.plan.suspectIndexDisks[s.findNodeIndex(nodeID)] && (s.isAmongLastFiveVoters(hosts, host) || s.lacksWitness(role, nodeID)) {
+			isBesideRemovedVoters[nodeID] = s.hasRestartedBesideRemovedVoters(hosts, host)
+		}
+		for nodeID, host := range hosts {
+			isPrescribed := hasLostSite && (s.isAmongLastFiveVoters(hosts, host) || s.lacksWitness(role, nodeID)) || isBesideRemovedVoters[nodeID]
+			if !s.plan.suspectIndexDisks[s.findNodeIndex(nodeID)] && isPrescribed {
 				replicaCount, err := host.AttestStore()
 				logEvent(s.t, "metadata fault attestation: the %s store of node %d: %d replicas, error %v", role, nodeID, replicaCount, err)
 				s.lastInterventionTime = time.Now()
@@ -196,4 +203,33 @@ func TestRecoveryWithoutASiteWaitsForAttestationOfARestartedVoter(t *testing.T) 
 		s.cluster.Start(stopped...)
 		s.readBack(history.Options{RequireReadBack: true})
 	})
+}
+
+// Without spare nodes, the removed voters stay in their groups.
+func TestCrashOfAllNodesWaitsForAttestationOnlyBesideTwoRemovedVoters(t *testing.T) {
+	for name, removed := range map[string][]int{"one": {0}, "two": {0, 3}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runWithWatchdog(t, func(t *testing.T) {
+				s := newSimulation(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+				s.plan = &schedule{}
+				defer s.startTasks(s.trackWitnesses)()
+				s.putObject(0)
+				var request adminapi.RemoveRequest
+				for _, index := range removed {
+					request.Targets = append(request.Targets, s.cluster.Config.Nodes[index].Name)
+				}
+				s.cluster.Crash(removed...)
+				callAdminUntilSuccess(s, adminapi.Remove, request)
+				time.Sleep(2 * time.Second)
+				s.cluster.Crash(s.cluster.ListNodes()...)
+				s.cluster.Start(s.cluster.ListNodes()...)
+				callAdminUntilSuccess(s, adminapi.Activate, adminapi.ActivateRequest{RestoreCertificate: true, Targets: request.Targets})
+				if isAttested := !s.lastInterventionTime.IsZero(); isAttested != (len(removed) == 2) {
+					t.Errorf("isAttested is %v with %d removed voters, expected %v", isAttested, len(removed), !isAttested)
+				}
+				s.readBack(history.Options{RequireReadBack: true})
+			})
+		})
+	}
 }

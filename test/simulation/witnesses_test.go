@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/placement"
 	"github.com/tristore/tristore/internal/replication"
@@ -43,10 +45,13 @@ type linkHistory struct {
 type witnessTracker struct {
 	mutex sync.Mutex
 	links map[link]linkHistory
+	// newestMap outlasts a crash of all nodes.
+	newestMap *cluster.Map
 }
 
 func (s *simulation) trackWitnesses(ctx context.Context) {
 	for timing.Sleep(ctx, linkSampleInterval) {
+		s.sampleMaps()
 		for _, role := range replicatedRoles {
 			hosts, _ := listHosts(s.cluster, role)
 			for index, member := range s.cluster.Config.Nodes {
@@ -59,6 +64,44 @@ func (s *simulation) trackWitnesses(ctx context.Context) {
 			}
 		}
 	}
+}
+
+func (s *simulation) sampleMaps() {
+	s.witnesses.mutex.Lock()
+	defer s.witnesses.mutex.Unlock()
+	for _, index := range s.cluster.ListNodes() {
+		if running := s.cluster.Node(index); running != nil && (s.witnesses.newestMap == nil || running.Control.Map().Version > s.witnesses.newestMap.Version) {
+			s.witnesses.newestMap = running.Control.Map()
+		}
+	}
+}
+
+func (s *simulation) hasRemovedNodes() bool {
+	s.witnesses.mutex.Lock()
+	defer s.witnesses.mutex.Unlock()
+	return s.witnesses.newestMap != nil && slices.ContainsFunc(s.cluster.Config.Nodes, func(member config.Node) bool {
+		return s.witnesses.newestMap.Nodes[member.ID()].GetState() == clusterpb.Node_REMOVED
+	})
+}
+
+// hasRestartedBesideRemovedVoters reports whether host has an unconfirmed replica of a group in which two voters are
+// removed but not yet replaced, and three or more others have restarted.
+func (s *simulation) hasRestartedBesideRemovedVoters(hosts map[uint32]*replication.Host, host *replication.Host) bool {
+	s.witnesses.mutex.Lock()
+	defer s.witnesses.mutex.Unlock()
+	return s.witnesses.newestMap != nil && slices.ContainsFunc(host.ListReplicas(), func(own replication.ReplicaStatus) bool {
+		removedCount, restartedCount := 0, 0
+		for _, voterID := range own.Descriptor.VoterNodeIDs() {
+			if s.witnesses.newestMap.Nodes[voterID].GetState() == clusterpb.Node_REMOVED {
+				removedCount++
+			} else if hosts[voterID] != nil {
+				if status, _ := hosts[voterID].Status(own.Descriptor.GroupId); !status.IsConfirmed {
+					restartedCount++
+				}
+			}
+		}
+		return !own.IsConfirmed && removedCount >= 2 && restartedCount >= 3
+	})
 }
 
 func (s *simulation) sampleLinks(role config.Role, nodeID uint32, hosts map[uint32]*replication.Host) {
