@@ -48,6 +48,10 @@ func TestPeersPassOnChangesOfRights(t *testing.T) {
 		if actual := client.SendRequest(gatewayNodes[2], http.MethodGet, "key", ""); actual.Status == http.StatusOK {
 			t.Error("the revoked key reads through a gateway whose only peer has the revocation from another")
 		}
+		// The announcement of a storage node also causes that refusal, but leaves the key in the map.
+		if key := f.Node(gatewayNodes[2]).Control.Map().AccessKeys[client.RootKey.AccessKey]; !key.GetRevoked() {
+			t.Error("the gateway's map lacks the revocation that its only peer has from another")
+		}
 		if actual := f.SendRequest(gatewayNodes[2], http.MethodGet, "key", ""); actual.Status != http.StatusOK {
 			t.Errorf("GET with a valid key returned %+v", actual)
 		}
