@@ -9,4 +9,9 @@ In the run whose state was examined, their successors were still learners. A rem
 
 ## Not changed
 A removed voter could count like one with an empty store, which would end this wait. That would also let two sites prove each other after `site-lost`, which no model covers.
-The simulated operator still does not attest in this state, so the seed still fails.
+
+## Test
+The simulated operator now attests in this state, and only while health asks for it. The harness takes the removals from the newest map that any node has had.
+`TestCrashOfAllNodesWaitsForAttestationOnlyBesideTwoRemovedVoters` builds the state directly: with one removed voter the cluster resumes unaided, and with two it needs the attestation.
+
+A first version decided for one store after another. Its own attestations then left fewer than three unconfirmed voters, so it omitted the last two stores, and the seed failed again. It now decides for all stores first, as the printed command does.
