@@ -339,7 +339,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [The dashboard hid some problems](bug-dashboard-hides-problems.md)
 - [A notification filter in URL encoding matched nothing](bug-encoded-filter-matched-nothing.md)
 - [Ended sessions worked again, and revoke-sessions missed assumed roles](bug-ended-session-revived.md)
-- [Some erased names remain](bug-erased-names-remain.md)
+- [Some erased names remained](bug-erased-names-remain.md)
 - [A job that failed from its start had no lag](bug-failing-job-had-no-lag.md)
 - [Failing or slow keys stopped the copies and deletions of others](bug-failing-keys-stopped-their-partition.md)
 - [A full index stays full after its objects are deleted during a site outage](bug-full-index-stays-full.md) (open)
@@ -432,6 +432,29 @@ The README lists those that are still [open](../README.md#known-issues).
 - [An XML body does not wait for memory that unsigned requests hold](bug-xml-body-does-not-wait.md) (open)
 - [A backup that two buckets have written in turn can restore an outdated version](bug-backup-is-wrong-after-a-failover.md) (open)
 - [A gateway refused PUTs for 2 s while only one site was full](bug-puts-were-refused-beside-one-full-site.md) (open)
+- [`audit` counted intact extents as suspect](bug-audit-counted-intact-extents-as-suspect.md)
+- [A restore from MinIO behind a proxy omitted keys](bug-backup-missed-keys-of-minio-behind-a-proxy.md)
+- [A chain of replications passed for a two-way one](bug-chain-of-replications-passed-for-two-way.md)
+- [Index directories from before the upgrade to cluster version 7 served old rows](bug-copies-from-before-an-upgrade-were-proved.md)
+- [The early deletion of a restored version did not reach the backup](bug-early-deletion-of-restored-version-stayed-in-the-backup.md)
+- [A PUT without bytes was refused after drives had failed](bug-empty-put-was-refused-after-drives-failed.md)
+- [Without control, failed drives counted toward the durability rule](bug-failed-drives-counted-without-control.md)
+- [The late delete marker of a crashed gateway hid a new upload in the backup](bug-late-marker-of-crashed-gateway-hid-an-upload.md)
+- [A recovery did not report a log that had stalled](bug-recovery-did-not-report-a-stalled-log.md)
+- [A recovery waited for replicas that an earlier one had superseded](bug-recovery-waited-for-superseded-replicas.md)
+- [A removed delete marker stayed in the backup](bug-removed-marker-stayed-in-the-backup.md)
+- [The repacker relocated records after a stale check](bug-repacker-relocated-after-a-stale-check.md)
+- [A revoked administrator read through a node that reconnected](bug-revoked-administrator-read-after-partition.md)
+- [The runbooks for an erasure and a theft missed the backup's encoded keys](bug-runbooks-missed-encoded-keys.md)
+- [A second accepted loss hid a restore from the witnesses](bug-second-accepted-loss-hid-a-restore.md)
+- [A lagging voter and the sender of its snapshot confirmed each other's wrong rows](bug-snapshot-confirmed-its-sender.md)
+- [A two-way replication dropped a client's changes of a copy](bug-two-way-replication-dropped-changes-of-copies.md)
+- [`undelete` locked a delete marker](bug-undelete-locked-a-delete-marker.md)
+- [`undelete` silently omitted a displaced `null` version](bug-undelete-omitted-a-displaced-null-version.md)
+- [`undelete` printed the wrong version ID](bug-undelete-printed-the-wrong-version-id.md)
+- [A late log that control did not hear left dangling keys](bug-unheard-log-left-dangling-keys.md)
+- [A presigned URL outlived an outage after two sites restarted with slow clocks](bug-url-outlived-an-outage.md)
+- [A witness whose drives were mounted late hid a restore](bug-witness-without-drives-proved-a-restore.md)
 
 ## Design decisions
 
@@ -597,3 +620,5 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A backup with explicit identities and proofs](backup-invariants.md)
 - [Limits of access that remain](limits-of-access.md)
 - [What a recovery cannot know](recovery-limits.md)
+- [Checks for 0.6.0](checks-0.6.0.md)
+- [The tests that release 0.5.0 loosened](loosened-tests-of-0.5.0.md)
