@@ -29,6 +29,7 @@ On real processes, each case failed in two of two runs, and passed when the prox
 An origin has a revision. Of the copies of one version, the first with the highest revision counts, so a late duplicate loses. After a change of tags with an unknown outcome, a copy with the next revision supersedes the one that the request names.
 
 A delete marker can carry nothing. After a request for one has had an unknown outcome, the task writes a record beside the key. From then on, a marker counts in a restore only with a second record that names the copy below it. A key without such a request has no record.
+Seed 6149 of the property test found that the target can expire that copy and keep a late duplicate of an older version, which a restore then made current. The record now has the copy's position too, and covers older copies without a revision once its own is gone (`TestExpiryOfCopyBelowDoubtfulMarkerRevivesNoLateCopy`).
 
 The rechecks remain for the target's own current version. A task that crashes before it learns of the timeout makes no new copy; its successor rechecks the keys whose changes of tags it repeats.
 

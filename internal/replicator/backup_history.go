@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -187,7 +188,22 @@ func (h *backupHistory) findDecisiveCopy() (decisive *remoteVersion, hasMarker b
 // isDeleted reports whether a restoration ends the key with a delete marker.
 func (h *backupHistory) isDeleted() bool {
 	decisive, hasMarker := h.findDecisiveCopy()
-	return hasMarker && (!h.hasRecord(doubtRecord) || h.hasRecord(formatDeletedRecord(decisive)))
+	return hasMarker && (!h.hasRecord(doubtRecord) || h.hasDeletedRecord(decisive))
+}
+
+// hasDeletedRecord reports whether a record states that the key was deleted after decisive. The target can expire the copy that
+// a record names and keep a late copy of an older version, so such a record covers that one too, unless it has a revision.
+func (h *backupHistory) hasDeletedRecord(decisive *remoteVersion) bool {
+	if isNamed := h.hasRecord(formatDeletedRecord(decisive)); isNamed || decisive.origin.revision > 0 {
+		return isNamed
+	}
+	return slices.ContainsFunc(h.records, func(record *remoteVersion) bool {
+		_, suffix := parseReservedName(record.key)
+		rest, isDeletedRecord := strings.CutPrefix(suffix, deletedRecord)
+		positionMs, err := strconv.ParseInt(rest[min(len(rest), digestLength):], readTimeBase, 64)
+		return isDeletedRecord && !record.isDeleteMarker && err == nil && positionMs >= max(decisive.origin.modifiedMs, decisive.origin.positionMs) &&
+			!slices.ContainsFunc(h.listVersions(), func(version *remoteVersion) bool { return h.isCopy(version) && formatDeletedRecord(version) == suffix })
+	})
 }
 
 // backupListing iterates over the histories of a target, in the order of their source keys. A call that fails can be repeated.

@@ -57,7 +57,7 @@ func (c *comparison) correctCurrentVersion(ctx context.Context, entry object.Lis
 	isOutdated := c.movesVersion ||
 		identity != best.origin.versionIdentity && (c.isListed[identity] || slices.Index(sorted, c.backup.getBestCopy(identity)) < position)
 	decisive, _ := c.backup.findDecisiveCopy()
-	if isOutdated || !current.isDurable() || c.backup.isDeleted() || c.backup.hasRecord(formatDeletedRecord(decisive)) {
+	if isOutdated || !current.isDurable() || c.backup.isDeleted() || c.backup.hasDeletedRecord(decisive) {
 		return c.addCopy(ctx, entry, false)
 	}
 	return nil

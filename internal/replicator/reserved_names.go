@@ -29,7 +29,7 @@ const (
 const (
 	// doubtRecord states that a request for a delete marker had an unknown outcome. A marker then counts only with a deletedRecord.
 	doubtRecord = "doubt"
-	// deletedRecord and the digest of a copy state that the key was deleted after that copy.
+	// deletedRecord, the digest of a copy and its position state that the key was deleted after that copy.
 	deletedRecord = "deleted-"
 	// restoredRecord, the result of computeRestorationDigest and a version ID state that the version was restored from that copy.
 	restoredRecord = "restored-"
@@ -95,7 +95,7 @@ func isReservedName(name string) bool {
 }
 
 func formatDeletedRecord(copied *remoteVersion) string {
-	return deletedRecord + computeDigest(copied.origin.String())
+	return deletedRecord + computeDigest(copied.origin.String()) + strconv.FormatInt(max(copied.origin.modifiedMs, copied.origin.positionMs), readTimeBase)
 }
 
 // computeRestorationDigest includes the bucket that has the restored version, so that its record binds no other source of the target.

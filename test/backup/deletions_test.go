@@ -254,3 +254,29 @@ func TestEarlierDeletionWithSameETagHidesNoUndelete(t *testing.T) {
 		}
 	})
 }
+
+func TestExpiryOfCopyBelowDoubtfulMarkerRevivesNoLateCopy(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(0, false, withMarkers)
+		var copyIDs []*string
+		var firstHeader http.Header
+		for _, content := range []string{"1", "2"} {
+			f.putObject(source, "key", content)
+			time.Sleep(3 * time.Second)
+			header, _ := f.sendRequest(http.MethodHead, target, "key", "", "", nil)
+			if copyIDs = append(copyIDs, new(header.Get("X-Amz-Version-Id"))); firstHeader == nil {
+				firstHeader = http.Header{"X-Amz-Meta-Tristore-Origin": header["X-Amz-Meta-Tristore-Origin"], "Content-Type": header["Content-Type"]}
+			}
+		}
+		f.putWithHeader(target, "key", "1", firstHeader) // A late duplicate.
+		lostRequests := f.delayRequests(http.MethodDelete)
+		f.deleteObject(source, "key", nil)
+		<-lostRequests
+		f.interceptor.Store(nil)
+		f.waitForJob("deletions", "the delete marker", func(job adminapi.Job) bool { return job.Counts["delete_markers"] == 1 })
+		for _, copyID := range copyIDs {
+			f.deleteObject(target, "key", copyID)
+		}
+		f.expectContents(f.restore(), map[string][]string{"key": {"1", deleteMarker}})
+	})
+}
