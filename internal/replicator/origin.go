@@ -15,7 +15,7 @@ import (
 // originHeader has the origin of a copy. If the source version had that header, its value follows after a comma.
 const originHeader = "X-Amz-Meta-Tristore-Origin"
 
-// OmitOrigin returns the stored headers for a client's copy of a version onto its own key in a replicated bucket. With the
+// OmitOrigin returns the stored headers for a client's copy of a version within a replicated bucket. With the
 // origin, a replication in each direction would take that copy for its own write.
 func OmitOrigin(headers []object.Header) []object.Header {
 	return slices.DeleteFunc(slices.Clone(headers), func(header object.Header) bool { return strings.EqualFold(header.Name, originHeader) })

@@ -69,7 +69,7 @@ func (r *request) attemptCopy() (info object.Info, err error) {
 	if err != nil {
 		return info, err
 	}
-	if r.bucket.Replication != nil && sourceAddress.BucketID == r.bucket.Id && sourceAddress.Key == r.key {
+	if r.bucket.Replication != nil && sourceAddress.BucketID == r.bucket.Id {
 		metadata.Headers = replicator.OmitOrigin(metadata.Headers)
 	}
 	algorithm := cmp.Or(requested.algorithm, source.Checksum.Algorithm)

@@ -603,3 +603,31 @@ func TestChainToBucketWithNameOfSourceIsNotTwoWay(t *testing.T) {
 		f.expectContents(f.restore(), map[string][]string{"key": {"1"}})
 	})
 }
+
+func TestTwoWayReplicationKeepsCopyThatIsMovedBack(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startTwoWayReplication()
+		f.putObject(source, "key", "1")
+		for _, keys := range [][2]string{{"key", "trash"}, {"trash", "key"}} {
+			time.Sleep(3 * time.Second)
+			require(f.client.CopyObject(f.ctx, &s3.CopyObjectInput{Bucket: new(target), Key: &keys[1], CopySource: new(target + "/" + keys[0])}))(f)
+		}
+		time.Sleep(3 * time.Second)
+		f.expectContents(source, map[string][]string{"key": {"1", "1"}, "trash": {"1"}})
+	})
+}
+
+func TestTwoWayReplicationKeepsUploadWithMetadataOfCopy(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `has map\["key":\["good" "bad"\]\], expected`})
+	runWithCluster(t, func(f *fixture) {
+		f.startTwoWayReplication()
+		f.putObject(source, "key", "good")
+		time.Sleep(3 * time.Second)
+		header, _ := f.sendRequest(http.MethodHead, target, "key", "", "", nil)
+		f.putObject(source, "key", "bad")
+		time.Sleep(3 * time.Second)
+		f.putWithHeader(target, "key", "good", http.Header{"X-Amz-Meta-Tristore-Origin": header["X-Amz-Meta-Tristore-Origin"]})
+		time.Sleep(3 * time.Second)
+		f.expectContents(source, map[string][]string{"key": {"good", "bad", "good"}})
+	})
+}
