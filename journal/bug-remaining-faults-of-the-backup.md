@@ -15,6 +15,7 @@ S3 keeps no trace of that deletion, so the destination looks exactly as it does 
 | **A local journal** | Built. |
 
 `restore` appends a hash of 8 bytes for each version and delete marker to one file for each destination. A key that lacks a recorded step is left unchanged and reported, with status 2. The message names the file, whose removal permits a deliberate second restore.
+A tester found that it kept a restore from a bucket that was created again at another service, which has no bucket ID. An empty bucket there now resets the journal.
 The journal protects only the runs that share it. A run that is killed between a write and its entry leaves that version unrecorded until the next run has seen it. The entries are kept in memory, 0.8 GB for 100 million versions.
 
 Tests: `TestSecondRestorationKeepsDeletionByVersionID` and `TestRestorationRepeatsDeletedVersionsOnlyWithoutJournal`.

@@ -85,8 +85,8 @@ func (r *Restoration) Run(ctx context.Context) (err error) {
 	if err := checkBucket(ctx, r.Backup); err != nil && !errors.Is(err, errUnversioned) {
 		return fmt.Errorf("check the backup: %w", err)
 	}
-	if r.journal, err = openRestoreJournal(r.JournalDirectory, r.Destination); err != nil {
-		return fmt.Errorf("open the journal of restored versions: %w", err)
+	if r.journal, err = openRestoreJournal(ctx, r.JournalDirectory, r.Destination); err != nil {
+		return fmt.Errorf("open the journal of restored versions, whose directory --journal-directory sets: %w", err)
 	}
 	defer func() { err = cmp.Or(err, r.journal.close()) }()
 	r.misplaced, r.aliased = map[string]string{}, map[string]bool{}

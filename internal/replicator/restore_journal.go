@@ -3,6 +3,7 @@ package replicator
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -29,12 +30,18 @@ type restoreJournal struct {
 }
 
 // openRestoreJournal follows a check of the destination's versioning. A gateway's bucket has one journal under all its URLs.
-func openRestoreJournal(directory string, destination *RemoteBucket) (*restoreJournal, error) {
+func openRestoreJournal(ctx context.Context, directory string, destination *RemoteBucket) (*restoreJournal, error) {
 	id := cmp.Or(destination.traits.Load().bucketID, xxhash.Sum64String(*destination.client.Options().BaseEndpoint))
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(filepath.Join(directory, fmt.Sprintf("%s-%x", filepath.Base(*destination.name), id)), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	flags := os.O_RDWR | os.O_CREATE | os.O_APPEND
+	if destination.traits.Load().bucketID == 0 { // Only its emptiness shows that such a bucket was created again.
+		if firstKey, err := destination.listVersions("", "", 1).peekKey(ctx); firstKey == "" && err == nil {
+			flags |= os.O_TRUNC
+		}
+	}
+	file, err := os.OpenFile(filepath.Join(directory, fmt.Sprintf("%s-%x", filepath.Base(*destination.name), id)), flags, 0o600)
 	if err != nil {
 		return nil, err
 	}

@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/md5"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"slices"
 	"strings"
@@ -403,5 +405,27 @@ func TestEarlyDeletionOfRestoredVersionReachesTheBackup(t *testing.T) {
 		f.addDestination(0, true)
 		f.waitForJob("deletions", "the deletions", func(job adminapi.Job) bool { return job.Counts["deleted_versions"] >= 3 })
 		f.expectContents(f.restore(), map[string][]string{"key": {"kept"}, "uploaded": {"kept", deleteMarker}})
+	})
+}
+
+func TestRestorationIntoRecreatedBucketOfOtherServiceStartsAgain(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.putObject(source, "key", "1")
+		f.startVersionedReplication(0, false, withoutMarkers)
+		f.setInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+			response := httptest.NewRecorder()
+			next.ServeHTTP(response, r)
+			maps.Copy(w.Header(), response.Header())
+			w.Header().Del("X-Tristore-Bucket-Id")
+			w.WriteHeader(response.Code)
+			_, _ = w.Write(response.Body.Bytes()) // The client may have left.
+		})
+		for range 2 {
+			f.createBucket("restored")
+			f.restoreInto("restored")
+			f.expectContents("restored", map[string][]string{"key": {"1"}})
+			f.deleteAllVersions("restored")
+			require(f.client.DeleteBucket(f.ctx, &s3.DeleteBucketInput{Bucket: new("restored")}))(f)
+		}
 	})
 }
