@@ -22,7 +22,7 @@ Bucket A replicates to a target, and bucket B is restored from it and takes it o
 | **The version's own date, and an explicit position where that is too early** | Built. |
 
 ## Fix
-1. Versions of different buckets interleave by their dates, which every origin has, and no version precedes an older one of its own bucket. A copy carries a later position if it must follow another bucket's: after a failback, or if that bucket's clock was ahead. A comparison copies any version again that precedes its predecessor in the source.
+1. Versions of different buckets interleave by their dates, which every origin has, and no version precedes an older one of its own bucket. A copy carries a later position if it must follow another bucket's: after a failback, or if that bucket's clock was ahead. A comparison copies any version again that precedes its predecessor in the source. The first form let a version inherit its position from an older one, and seed 6285 of the property test deleted that one; each now needs its own.
 2. The digest in the record includes the bucket that has the restored version.
 
 ## Tests

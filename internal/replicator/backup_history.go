@@ -138,16 +138,22 @@ func (h *backupHistory) sortBestCopies() []*remoteVersion {
 	lastMsByBucket := map[uint64]int64{}
 	for _, best := range h.sorted {
 		identity := best.origin.versionIdentity
-		positionMs := max(identity.modifiedMs, lastMsByBucket[identity.bucketID])
-		for _, copied := range h.copies[identity] {
-			positionMs = max(positionMs, copied.origin.positionMs)
-		}
+		positionMs := max(h.getOwnPositionMs(identity), lastMsByBucket[identity.bucketID])
 		h.positionsMs[identity], lastMsByBucket[identity.bucketID] = positionMs, positionMs
 	}
 	slices.SortStableFunc(h.sorted, func(a, b *remoteVersion) int {
 		return cmp.Compare(h.positionsMs[a.origin.versionIdentity], h.positionsMs[b.origin.versionIdentity])
 	})
 	return h.sorted
+}
+
+// getOwnPositionMs returns the greatest of a version's date and the origin.positionMs of its copies.
+func (h *backupHistory) getOwnPositionMs(identity versionIdentity) int64 {
+	positionMs := identity.modifiedMs
+	for _, copied := range h.copies[identity] {
+		positionMs = max(positionMs, copied.origin.positionMs)
+	}
+	return positionMs
 }
 
 // getPositionMs returns the greatest date or origin.positionMs of a version and the older ones of its bucket, or zero if it has no copy.

@@ -31,7 +31,8 @@ type comparison struct {
 	// movesVersion puts the next copy after all those of other source buckets.
 	movesVersion bool
 	// predecessor has the identity in the copy of the last version that the comparison has passed, oldest first.
-	predecessor versionIdentity
+	// foreignPredecessor is the last one before it from another source bucket.
+	predecessor, foreignPredecessor versionIdentity
 	// restoredFrom has the source's versions that were restored from this target, by version ID.
 	restoredFrom  map[string]restoredFrom
 	isListed      map[versionIdentity]bool // By the source.
@@ -107,6 +108,9 @@ func (c *comparison) run(ctx context.Context) (err error) {
 			}
 		}
 		if identity := c.getCopyIdentity(entry); c.backup.getBestCopy(identity) != nil {
+			if identity.bucketID != c.predecessor.bucketID {
+				c.foreignPredecessor = c.predecessor
+			}
 			c.predecessor = identity
 		}
 	}
@@ -273,10 +277,20 @@ func (c *comparison) isMisordered(entry object.ListEntry, copied *remoteVersion)
 	})
 }
 
-// precedesOlderVersion reports whether copied does not follow the predecessor, which another source bucket has written.
+// precedesOlderVersion reports whether copied does not follow the older versions that other source buckets have written. Its
+// own position must do, because the version whose position it inherits can be deleted.
 func (c *comparison) precedesOlderVersion(copied *remoteVersion) bool {
-	return c.predecessor.bucketID != 0 && c.predecessor.bucketID != copied.origin.bucketID && c.writesExplicitOrigins() &&
-		c.backup.getPositionMs(copied.origin.versionIdentity) <= c.backup.getPositionMs(c.predecessor)
+	identity := copied.origin.versionIdentity
+	older := c.getForeignPredecessor(identity)
+	return older.bucketID != 0 && c.writesExplicitOrigins() && c.backup.getOwnPositionMs(identity) <= c.backup.getPositionMs(older)
+}
+
+// getForeignPredecessor returns the zero value unless the comparison has passed a version from another bucket than that of identity.
+func (c *comparison) getForeignPredecessor(identity versionIdentity) versionIdentity {
+	if c.predecessor.bucketID != identity.bucketID {
+		return c.predecessor
+	}
+	return c.foreignPredecessor
 }
 
 // addCopy supersedes every existing copy of entry.
@@ -343,7 +357,7 @@ func (c *comparison) choosePositionMs(identity versionIdentity) (positionMs int6
 	for other := range c.backup.copies {
 		isOfOtherBucket := other.bucketID != identity.bucketID
 		hasOtherBucket = hasOtherBucket || isOfOtherBucket
-		if isOfOtherBucket && (other == c.predecessor || c.movesVersion) {
+		if isOfOtherBucket && (other == c.getForeignPredecessor(identity) || c.movesVersion) {
 			positionMs = max(positionMs, c.backup.getPositionMs(other)+1)
 		}
 	}

@@ -321,12 +321,19 @@ func TestSecondFailoverRestoresOrderOfItsBucket(t *testing.T) {
 		f.putObject(source, "key", "1")
 		f.waitForRecoveryPoint()
 		bucket := f.restore()
-		f.putObject(bucket, "key", "2")
+		secondID := f.putObject(bucket, "key", "2")
 		f.putObject(bucket, "key", "3")
 		f.moveReplication(source, bucket)
 		f.moveReplication(bucket, source)
 		f.moveReplication(source, bucket)
 		f.expectContents(f.restore(), map[string][]string{"key": {"1", "2", "3"}})
+		f.deleteObject(bucket, "key", secondID)
+		f.addDestination(0, true)
+		f.waitForJob("deletions", "the deletion", func(job adminapi.Job) bool { return job.Counts["deleted_versions"] == 2 })
+		if job := findJob(f.getStatus(), "deletions"); job.Counts["copied_versions"] > 0 {
+			f.t.Errorf("the deleter counted %v, expected that version 3 needs no further copy for its position", job.Counts)
+		}
+		f.expectContents(f.restore(), map[string][]string{"key": {"1", "3"}})
 	})
 }
 
