@@ -50,9 +50,11 @@ type faultyTarget struct {
 	// sourcesByVersionID has the versions that the target's versions have copied.
 	sourcesByVersionID map[string]sourceVersion
 	versionsByKey      map[string][]sourceVersion
-	// absences has the periods in which the source has lacked each version.
-	absences      map[sourceVersion][]absence
-	deletionTimes map[sourceVersion][]time.Time
+	// absences has the periods in which each source bucket has lacked each version.
+	absences      map[bucketVersion][]absence
+	deletionTimes map[bucketVersion][]time.Time
+	// sourceBucket is that of the last call of recordPresence.
+	sourceBucket string
 	// copies is in the order of arrival.
 	copies []*storedCopy
 }
@@ -62,6 +64,11 @@ type sourceVersion struct {
 	versionID   string
 }
 
+type bucketVersion struct {
+	bucket string
+	sourceVersion
+}
+
 // absence has no end while it lasts.
 type absence struct{ start, end time.Time }
 
@@ -69,7 +76,7 @@ func startFaultyTarget(f *fixture, seed uint64) *faultyTarget {
 	random := rand.New(rand.NewPCG(seed, 1))
 	t := &faultyTarget{
 		fixture: f, random: random, sourcesByVersionID: map[string]sourceVersion{}, versionsByKey: map[string][]sourceVersion{},
-		absences: map[sourceVersion][]absence{}, deletionTimes: map[sourceVersion][]time.Time{},
+		absences: map[bucketVersion][]absence{}, deletionTimes: map[bucketVersion][]time.Time{},
 	}
 	var endpoint http.Handler
 	if *endpointURL != "" {
@@ -179,7 +186,8 @@ func (t *faultyTarget) apply(w http.ResponseWriter, r *http.Request, sendTime ti
 		t.copies = append(t.copies, parseStoredCopy(key, versionID, number, r.Header.Get("X-Amz-Meta-Tristore-Origin")))
 	}
 	if version, isCopy := t.sourcesByVersionID[r.URL.Query().Get("versionId")]; isCopy && r.Method == http.MethodDelete && !r.URL.Query().Has("tagging") {
-		t.deletionTimes[version] = append(t.deletionTimes[version], sendTime)
+		deleted := bucketVersion{t.sourceBucket, version}
+		t.deletionTimes[deleted] = append(t.deletionTimes[deleted], sendTime)
 	}
 }
 
@@ -190,15 +198,15 @@ func (t *faultyTarget) endFaults() {
 }
 
 // recordPresence follows a change of a key that began at startTime.
-func (t *faultyTarget) recordPresence(key string, present []sourceVersion, startTime time.Time) {
+func (t *faultyTarget) recordPresence(bucket, key string, present []sourceVersion, startTime time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.versionsByKey[key] = append(t.versionsByKey[key], present...)
+	t.sourceBucket, t.versionsByKey[key] = bucket, append(t.versionsByKey[key], present...)
 	for _, version := range t.versionsByKey[key] {
-		absences := t.absences[version]
+		absences := t.absences[bucketVersion{bucket, version}]
 		switch isAbsent := len(absences) > 0 && absences[len(absences)-1].end.IsZero(); {
 		case !isAbsent && !slices.Contains(present, version):
-			t.absences[version] = append(absences, absence{start: startTime})
+			t.absences[bucketVersion{bucket, version}] = append(absences, absence{start: startTime})
 		case isAbsent && slices.Contains(present, version):
 			absences[len(absences)-1].end = time.Now()
 		}

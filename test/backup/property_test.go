@@ -200,7 +200,7 @@ func (m *model) applyChange(key string, change func()) {
 	for _, version := range present {
 		m.heldWrites[version.writeNumber] = true
 	}
-	m.target.recordPresence(key, slices.Concat(present, origins), startTime)
+	m.target.recordPresence(m.bucket, key, slices.Concat(present, origins), startTime)
 	m.target.logEvent("source %q has %v", key, present)
 }
 
