@@ -56,6 +56,7 @@ Tests: `TestLongKeyThatNeedsAliasIsRestored` and `TestLongKeysWithOneBeginningAr
 ## 64 slow keys delayed the others of their partition
 
 They held all slots of the task. An attempt now gives its slot back after 2 s, once the target has answered a check, so an outage opens no further connections. A task can have 1,024 such attempts.
+The first form did that whenever an attempt was slow. A tester found that on a link of 20 Mbit/s it opened 400 connections, and copied 63 objects of 3 MB in place of 223. A slot is now given back only while the task has sent no content for 2 s (`TestSteadySlowUploadsOpenNoFurtherRequests`).
 The slots had also bounded the memory of reads, which now have a limit of their own: 256, as many as 64 multipart uploads had. Beyond either limit, keys wait again.
 
 Test: `TestManySlowKeysDelayNoOther`.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tristore/tristore/internal/jobs"
 	"github.com/tristore/tristore/internal/policy"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -19,7 +20,8 @@ const (
 	maxKeysInFlight = 64
 	// maxRetriesInFlight is a separate limit for keys that have failed, so that they delay no other.
 	maxRetriesInFlight = 32
-	// An attempt that has lasted for slowAttemptTime counts toward maxSlowKeys instead, if the target answers other requests.
+	// An attempt that has lasted for slowAttemptTime counts toward maxSlowKeys instead, if the target answers other requests and
+	// the task has sent no content for that time. On a saturated link every attempt is slow, and more of them would only time out.
 	slowAttemptTime = 2 * time.Second
 	maxSlowKeys     = 1024
 	// A task reads no more events or listings while it has maxActiveKeys.
@@ -114,6 +116,7 @@ func (r *replication) startScheduler(ctx context.Context, task *jobs.Task) (*sch
 		active: map[string]*submission{}, memories: map[string]keyMemory{}, rechecks: map[string]recheck{},
 	}
 	s.targetMonitor = newTargetMonitor(r, task)
+	s.lastTransferTime.Store(new(time.Now()))
 	if err := s.checkTarget(ctx); err != nil {
 		return nil, err
 	}
@@ -339,12 +342,21 @@ func (a *keyAttempts) runAttempt(key, listedError string) (startTime time.Time, 
 	return startTime, err
 }
 
+func (s *scheduler) isIdle() bool { return time.Since(*s.lastTransferTime.Load()) >= slowAttemptTime }
+
 // watchSlot exchanges an attempt's slot in slots for one of slowSlots once the attempt is slow. release frees the one that it has.
 func (s *scheduler) watchSlot(slots chan struct{}) (release func()) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	heldSlots := make(chan chan struct{}, 1)
 	timer := time.AfterFunc(slowAttemptTime, func() {
-		s.waitForCheck(ctx)
+		for isIdle := false; !isIdle && ctx.Err() == nil; {
+			if isIdle = s.isIdle(); isIdle {
+				s.waitForCheck(ctx)
+				isIdle = s.isIdle()
+			} else {
+				timing.Sleep(ctx, slowAttemptTime/2)
+			}
+		}
 		select {
 		case s.slowSlots <- struct{}{}:
 			<-slots

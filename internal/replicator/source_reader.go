@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/tristore/tristore/internal/flow"
@@ -52,7 +53,7 @@ func (w *worker) sendSource(ctx context.Context, version *object.Object, partNum
 	body := bufio.NewReaderSize(reader, 1)
 	_, err := body.Peek(1)
 	if err == nil || errors.Is(err, io.EOF) {
-		err = send(body, size, digest)
+		err = send(transferReader{body, w.lastTransferTime}, size, digest)
 	}
 	var readErr error
 	select {
@@ -66,6 +67,17 @@ func (w *worker) sendSource(ctx context.Context, version *object.Object, partNum
 		return translateReadError(readErr)
 	}
 	return err
+}
+
+// transferReader stores the time of each read.
+type transferReader struct {
+	io.Reader
+	lastTime *atomic.Pointer[time.Time]
+}
+
+func (r transferReader) Read(output []byte) (int, error) {
+	r.lastTime.Store(new(time.Now()))
+	return r.Reader.Read(output)
 }
 
 func translateReadError(err error) error {

@@ -30,8 +30,9 @@ type worker struct {
 	destination destination.Destination
 	// hasStoredCorruption means that the task has stored a corruptCount.
 	hasStoredCorruption *atomic.Bool
-	// readSlots is shared by the workers of the task.
-	readSlots chan struct{}
+	// readSlots, and the last time at which a request has taken bytes of a version, are shared by the workers of the task.
+	readSlots        chan struct{}
+	lastTransferTime *atomic.Pointer[time.Time]
 	// returnsCopies selects a version that the target's replication has written, because a client has undeleted it.
 	returnsCopies bool
 }

@@ -27,6 +27,7 @@ type targetMonitor struct {
 	reporter                 *jobs.Task
 	checkRequests, readSlots chan struct{}
 	hasStoredCorruption      atomic.Bool
+	lastTransferTime         atomic.Pointer[time.Time]
 
 	mutex       sync.Mutex
 	target      *RemoteBucket
@@ -70,7 +71,7 @@ func (m *targetMonitor) getWorker(ctx context.Context) (*worker, error) {
 	}
 	return &worker{
 		replication: m.source, task: m.reporter, target: target, traits: target.traits.Load(), destination: opened, hasStoredCorruption: &m.hasStoredCorruption,
-		readSlots: m.readSlots,
+		readSlots: m.readSlots, lastTransferTime: &m.lastTransferTime,
 	}, nil
 }
 

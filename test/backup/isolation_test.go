@@ -187,3 +187,29 @@ func TestManySlowKeysDelayNoOther(t *testing.T) {
 		f.expectContents(target, map[string][]string{fastKey: {"fast"}})
 	})
 }
+
+// The target answers one upload each 500 ms, as over a saturated link.
+func TestSteadySlowUploadsOpenNoFurtherRequests(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(0, false, withoutMarkers)
+		link := time.NewTicker(500 * time.Millisecond)
+		defer link.Stop()
+		var openCount atomic.Int32
+		f.setInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+			if r.Method == http.MethodPut {
+				openCount.Add(1)
+				defer openCount.Add(-1)
+				select {
+				case <-link.C:
+				case <-r.Context().Done():
+				}
+			}
+			next.ServeHTTP(w, r)
+		})
+		f.putKeys(f.listPartitionKeys(150), "1")
+		time.Sleep(8 * time.Second)
+		if count := openCount.Load(); count > 64 {
+			f.t.Errorf("%d uploads are open, expected at most 64", count)
+		}
+	})
+}
