@@ -15,10 +15,10 @@ In a two-way replication, the target's delete markers are those of its clients, 
 | **The target's gateway asks its own target for its bucket ID** | Built. |
 
 ## Fix
-If an enabled rule names the source, a second GetBucketReplication with the header `X-Tristore-Target-Id` returns that ID. While the third bucket does not answer, the key is retried.
+GetBucketVersioning with the source's name in the header `X-Tristore-Target-Id` returns that ID, if an enabled rule has that name. The first form asked with GetBucketReplication, and a further tester found that a key with only the documented rights then made a two-way replication pass for a one-way one. While the third bucket does not answer, the key is retried.
 
 ## Test
 `TestChainToBucketWithNameOfSourceIsNotTwoWay`.
 
 ## Cost
-In a two-way replication, two more requests for each comparison of a key whose current version at the target is a delete marker or a client's.
+In a two-way replication, one more request for each comparison of a key whose current version at the target is a delete marker or a client's.

@@ -6,18 +6,22 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/destination"
 )
 
-// TargetIDHeader in a request for GetBucketReplication makes a gateway return the result of ReadTargetID in it, in hexadecimal.
+// TargetIDHeader has a bucket's name in a request for GetBucketVersioning, which the key of every destination may send. If
+// HasTargetName holds, a gateway returns the result of ReadTargetID in that header, in hexadecimal.
 const TargetIDHeader = "X-Tristore-Target-Id"
+
+// HasTargetName reports whether an enabled rule replicates bucket to one with name.
+func HasTargetName(bucket *clusterpb.Bucket, name string) bool {
+	return bucket.Replication.GetTargetBucket() == name &&
+		slices.ContainsFunc(bucket.Replication.GetRules(), func(rule *clusterpb.ReplicationRule) bool { return rule.Filter.Enabled })
+}
 
 // ReadTargetID asks the target of bucket for its BucketIDHeader. It returns zero for another service, or a removed destination.
 func (s *Service) ReadTargetID(ctx context.Context, bucket *clusterpb.Bucket) (uint64, error) {
@@ -46,22 +50,11 @@ func (w *worker) isTwoWay(ctx context.Context) (bool, error) {
 	if w.traits.bucketID == 0 {
 		return false, nil
 	}
-	input := &s3.GetBucketReplicationInput{Bucket: w.target.name}
-	output, err := callRemote(ctx, w.target.client.GetBucketReplication, input)
+	input := &s3.GetBucketVersioningInput{Bucket: w.target.name}
+	output, err := callRemote(ctx, w.target.client.GetBucketVersioning, input, withHeader(http.Header{TargetIDHeader: {w.bucket.Name}}, nil))
 	if err != nil {
-		if getRemoteError(err).status/100 == 4 {
-			err = nil
-		}
-		return false, err
-	}
-	namesSource := output.ReplicationConfiguration != nil && slices.ContainsFunc(output.ReplicationConfiguration.Rules, func(rule types.ReplicationRule) bool {
-		return rule.Status == types.ReplicationRuleStatusEnabled && rule.Destination != nil && strings.HasSuffix(aws.ToString(rule.Destination.Bucket), ":"+w.bucket.Name)
-	})
-	if !namesSource || !w.writesExplicitOrigins() {
-		return namesSource, nil
-	}
-	if output, err = callRemote(ctx, w.target.client.GetBucketReplication, input, withHeader(http.Header{TargetIDHeader: {"true"}}, nil)); err != nil {
 		return false, fmt.Errorf("ask whether the target replicates to this bucket: %w", err)
 	}
-	return getResponseHeader(output.ResultMetadata).Get(TargetIDHeader) == strconv.FormatUint(w.bucket.Id, 16), nil
+	targetID := getResponseHeader(output.ResultMetadata).Get(TargetIDHeader)
+	return targetID == strconv.FormatUint(w.bucket.Id, 16) || targetID != "" && !w.writesExplicitOrigins(), nil
 }

@@ -8,13 +8,11 @@ import (
 	"math"
 	"net/http"
 	"regexp"
-	"strconv"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/policy"
-	"github.com/tristore/tristore/internal/replicator"
 )
 
 const bucketARNPrefix = "arn:aws:s3:::"
@@ -196,13 +194,6 @@ func (r *request) getBucketReplication() error {
 	replication := r.bucket.Replication
 	if replication == nil {
 		return errNoSuchReplication
-	}
-	if r.getHeader(replicator.TargetIDHeader) != "" {
-		targetID, err := r.replicator.ReadTargetID(r.ctx, r.bucket)
-		if err != nil {
-			return errSlowDown.withMessage("The target of the replication has not told its ID.")
-		}
-		r.setHeader(replicator.TargetIDHeader, strconv.FormatUint(targetID, 16))
 	}
 	document := newXMLDocument("ReplicationConfiguration", len(replication.Rules)*ruleElementBytes)
 	document.addText("Role", replication.Role)

@@ -52,6 +52,13 @@ func (r *request) getBucketVersioning() error {
 	if r.clusterMap.Supports(release.ExplicitOrigins) {
 		r.setHeader(replicator.BucketIDHeader, strconv.FormatUint(r.bucket.Id, 16))
 	}
+	if name := r.getHeader(replicator.TargetIDHeader); name != "" && replicator.HasTargetName(r.bucket, name) {
+		targetID, err := r.replicator.ReadTargetID(r.ctx, r.bucket)
+		if err != nil {
+			return errSlowDown.withMessage("The target of the bucket's replication has not told its ID.")
+		}
+		r.setHeader(replicator.TargetIDHeader, strconv.FormatUint(targetID, 16))
+	}
 	document := newXMLDocument("VersioningConfiguration", 0)
 	document.addOptionalText("Status", versioningStatuses[r.bucket.Versioning])
 	return r.writeXML(http.StatusOK, document)

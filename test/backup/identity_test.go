@@ -532,6 +532,7 @@ func (f *fixture) startTwoWayReplication() {
 
 func TestTwoWayReplicationKeepsRollbacksOfCopies(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
+		f.failRequests(http.StatusForbidden, func(r *http.Request) bool { return r.URL.Query().Has("replication") }) // A destination's key needs no such right.
 		f.startTwoWayReplication()
 		f.putKeys([]string{"copied", "undeleted"}, "good")
 		time.Sleep(3 * time.Second)
