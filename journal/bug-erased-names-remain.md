@@ -25,7 +25,7 @@ The purge of clear secrets took any earlier purge for its own. It now has a sepa
 **Cost.** One compaction of each control store per cycle, and a snapshot for a voter that is down then. An erasure waits for offline control nodes.
 If a metadata recovery brings back objects of a bucket whose row was dropped, the bucket belongs to `root`, as it did after 100 later deletions.
 
-**Tests.** `TestRequestedErasureLeavesNoNameOfADeletedBucket`, `TestShortestAcceptedErasurePeriodIsMet` and `TestStoredResultsNameNoBucketAfterTheUpgrade`.
+**Tests.** `TestRequestedErasureLeavesNoNameOfADeletedBucket`, `TestShortestAcceptedErasurePeriodIsMet`, `TestUndeleteFindsABucketThatAnErasureHasDropped` and `TestStoredResultsNameNoBucketAfterTheUpgrade`.
 On nine processes of 0.5.0, 11 files had the name of a deleted bucket. After a rolling upgrade and an erasure, none had. `undelete` restored an object of a dropped bucket during that erasure, and a metadata recovery after it returned every version.
 
 ## Range boundaries
