@@ -175,13 +175,15 @@ func (c *comparison) matchVersions(ctx context.Context) error {
 	if unmatchedCount == 0 {
 		return nil
 	}
-	hasNewerMatch := false
+	hasNewerMatch, isUnread := false, map[string]bool{}
 	for _, entry := range uncopied {
 		version, err := c.readSource(ctx, entry)
-		if err != nil && !errors.Is(err, errVanished) && len(c.work.deletions) > 0 { // It may need the copy that is due.
+		// A version that stays unreadable delays no other, unless it may need the copy that is due.
+		if err != nil && !errors.Is(err, errVanished) && (!errors.Is(err, errUnreadable) || len(c.work.deletions) > 0) {
 			return err
 		}
 		if err != nil {
+			isUnread[entry.VersionID] = true
 			continue
 		}
 		// A missing copy takes the former origin too, which alone precedes that of the newer version.
@@ -190,7 +192,7 @@ func (c *comparison) matchVersions(ctx context.Context) error {
 		}
 	}
 	if hasNewerMatch {
-		c.dropLaterRestorations()
+		c.dropLaterRestorations(isUnread)
 	}
 	for _, from := range c.restoredFrom {
 		c.isListed[from.versionIdentity] = true
@@ -199,8 +201,8 @@ func (c *comparison) matchVersions(ctx context.Context) error {
 }
 
 // dropLaterRestorations keeps the matches that have the order of their copies. An undelete repeats a restored version
-// above later ones, and the repetition needs a copy of its own.
-func (c *comparison) dropLaterRestorations() {
+// above later ones, and the repetition needs a copy of its own. A version in isUnread gets no copy, so it orders none.
+func (c *comparison) dropLaterRestorations(isUnread map[string]bool) {
 	positions := map[versionIdentity]int{}
 	for position, copied := range c.backup.sortBestCopies() {
 		positions[copied.origin.versionIdentity] = position
@@ -210,7 +212,7 @@ func (c *comparison) dropLaterRestorations() {
 		position, hasCopy := positions[c.getCopyIdentity(entry)]
 		_, isRestored := c.restoredFrom[entry.VersionID]
 		switch {
-		case entry.IsDeleteMarker || isRestored && !hasCopy && lastPosition < len(positions):
+		case entry.IsDeleteMarker || isUnread[entry.VersionID] || isRestored && !hasCopy && lastPosition < len(positions):
 		case hasCopy && position > lastPosition:
 			lastPosition = position
 		default:

@@ -436,3 +436,26 @@ func TestRestorationIntoRecreatedBucketOfOtherServiceStartsAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestDeletionDuringComparisonCopiesNoRestoredVersionAgain(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.startVersionedReplication(0, false, withMarkers)
+		for _, content := range []string{"1", "2", "3"} {
+			f.putObject(source, "key", content)
+		}
+		f.waitForRecoveryPoint()
+		bucket := f.restore()
+		f.moveReplication(source, bucket)
+		oldestID := require(f.client.ListObjectVersions(f.ctx, &s3.ListObjectVersionsInput{Bucket: &bucket}))(f).Versions[2].VersionId
+		var isDeleted atomic.Bool
+		f.setInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+			if r.Method == http.MethodHead && r.URL.Query().Has("versionId") && !isDeleted.Swap(true) { // The comparison has listed the source.
+				f.deleteObject(bucket, "key", oldestID)
+			}
+			next.ServeHTTP(w, r)
+		})
+		f.putObject(bucket, "key", "4")
+		f.waitForRecoveryPoint()
+		f.expectContents(f.restore(), map[string][]string{"key": {"1", "2", "3", "4"}})
+	})
+}
