@@ -15,8 +15,6 @@ const (
 	// A store that is low on space compares its logs with their rows every logCheckTicks, from minCheckedLogBytes on.
 	logCheckTicks      = 20
 	minCheckedLogBytes = 256 << 10
-	// A snapshot of up to minSnapshotBudgetBytes counts as no growth.
-	minSnapshotBudgetBytes = 64 << 10
 	// snapshotBackoffTicks follow a snapshot that exceeded its budget.
 	snapshotBackoffTicks = 100
 	// suspensionDelay lets the peers learn that the store is low on space, and lets it hand off its leaderships.
@@ -56,27 +54,48 @@ func (g *spaceGuard) handleTick() {
 }
 
 // startLogCheck truncates the logs that are retained for absent replicas, and are over twice as large as their groups'
-// rows. A larger snapshot might not fit into the reserve of those replicas.
+// rows. A larger snapshot might not fit into the reserve of those replicas, and neither might one that is large for this store.
 func (g *spaceGuard) startLogCheck() {
 	h := g.host
-	descriptors := map[*replica]*Descriptor{}
+	logBytes := map[*replica]int{}
 	for _, r := range h.replicaTable.ordered {
-		if r.measureDispensableLog() >= minCheckedLogBytes {
-			descriptors[r] = r.descriptor
+		if byteCount := r.measureDispensableLog(); byteCount >= minCheckedLogBytes {
+			logBytes[r] = byteCount
 		}
 	}
 	g.isCheckingLogs = true
 	h.goroutines.Go(func() {
 		defer h.inbox.postTask(func() { g.isCheckingLogs = false })
-		for r, descriptor := range descriptors {
-			rowBytes, err := h.EstimateDiskUsage(descriptor)
+		for r, byteCount := range logBytes {
+			if !g.isSnapshotWithin(r.groupID, int(min(uint64(byteCount)/2, h.GetSpace().FreeBytes/4))) {
+				continue
+			}
 			h.inbox.postTask(func() {
-				if err == nil && uint64(r.measureDispensableLog()) > 2*rowBytes {
+				if r.measureDispensableLog() >= byteCount {
 					r.truncateLog(r.findLastDispensableIndex())
 				}
 			})
 		}
 	})
+}
+
+// isSnapshotWithin reports whether the rows of groupID have at most maxBytes, as a snapshot sends them: without compression.
+func (g *spaceGuard) isSnapshotWithin(groupID uint64, maxBytes int) bool {
+	h := g.host
+	view, err := h.ReadLocal(groupID)
+	if err != nil {
+		return false
+	}
+	defer view.Close()
+	if storedBytes, err := h.EstimateDiskUsage(view.Descriptor()); err != nil || storedBytes > uint64(maxBytes) {
+		return false
+	}
+	return h.config.scanDataRows(view, func(key, value []byte) error {
+		if maxBytes -= len(key) + len(value); maxBytes < 0 {
+			return errSpaceLow
+		}
+		return h.ctx.Err()
+	}) == nil
 }
 
 // findLastDispensableIndex excludes the entries that a live follower or the recipient of a snapshot still needs.
@@ -124,12 +143,7 @@ func (g *spaceGuard) computeSnapshotBudget(session *snapshotSession) uint64 {
 	if !session.usesReserve {
 		return math.MaxUint64
 	}
-	space := g.host.GetSpace()
-	if !space.IsCritical {
-		return space.FreeBytes / 2
-	}
-	replacedBytes, _ := g.host.EstimateDiskUsage(session.offer.GroupDescriptor) // After an error it is 0.
-	return min(space.FreeBytes/2, max(replacedBytes, minSnapshotBudgetBytes))
+	return g.host.GetSpace().FreeBytes / 2
 }
 
 func (g *spaceGuard) recordExceededBudget(groupID uint64) {

@@ -219,6 +219,7 @@ func (s *snapshotReceiver) receiveSnapshot(session *snapshotSession) {
 			err = fmt.Errorf("snapshot chunk %d is damaged or is not the expected chunk %d", chunk.Sequence, sequence)
 		case stagedBytes > budgetBytes:
 			err = fmt.Errorf("%w: the snapshot exceeds %d bytes", errSpaceLow, budgetBytes)
+			s.host.config.Logger.Warn("a snapshot does not fit into the reserve", "group_id", session.offer.GroupDescriptor.GroupId, "max_bytes", budgetBytes)
 			s.host.inbox.postTask(func() { s.host.space.recordExceededBudget(session.offer.GroupDescriptor.GroupId) })
 		case chunk.IsLast:
 			err = s.installSnapshot(session, stager, payload)

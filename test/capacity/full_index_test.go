@@ -156,10 +156,11 @@ func TestSuspendedVoterReturnsWhenItsGroupNeedsIt(t *testing.T) {
 	t.Parallel()
 	const fullNodeIndex = 0
 	var drives indexDrives
-	runWithCluster(t, testcluster.Options{ModifyEnvironment: drives.install}, func(t *testing.T, c client) {
+	runWithCluster(t, testcluster.Options{MaxLogBytes: 32 << 10, ModifyEnvironment: drives.install}, func(t *testing.T, c client) {
 		drives.filesystems[fullNodeIndex].fill(-reserveBytes + 16<<20)
 		time.Sleep(10 * time.Second)
 		suspendedIndex := c.getAppliedIndex(fullNodeIndex)
+		c.requireSuccesses("PUT", generateLongTargets(1, 200)) // The voter needs a snapshot that is larger than its rows.
 		c.requireSuccess("PUT", bucketName+"/key", "content")
 		time.Sleep(time.Second)
 		if appliedIndex := c.getAppliedIndex(fullNodeIndex); appliedIndex != suspendedIndex {
