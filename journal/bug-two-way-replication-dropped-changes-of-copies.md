@@ -1,6 +1,6 @@
 # A two-way replication dropped a client's changes of a copy
 
-**The parts about tags and uploads are open.**
+**The part about tags is open.**
 
 ## Found
 By a model that tested two buckets that replicate to each other, on real processes. A client undid an overwrite by copying the previous version, which the other bucket had sent. That never reached the other bucket, whose verification then made the overwrite current again. Release 0.5.0 passed that case. Reading showed the same for the removal of a delete marker above a copy, and for a change of its tags.
@@ -13,10 +13,11 @@ A CopyObject within a replicated bucket drops the origin. The first form did so 
 A version that a client has undeleted is sent back if the other bucket's current version is a delete marker.
 
 ## Uploads
-An upload of a copy's bytes with its origin under its key is still taken for the replication's, as is an SDK's multipart copy of a large object. Dropping the origin from every upload that lacks a header of the replicator would silently make a backup unrestorable if it is moved into a replicated bucket. A hidden stored header that marks a client's write would not, and was not built.
+An SDK's multipart copy of a large object, or any upload with a copy's metadata, also repeated the origin. Dropping that from every client's upload would silently make a backup unrestorable if it is moved into a replicated bucket.
+A replication now names itself in a request header, and the gateway of a replicated bucket adds the field `c` to the origin of any other upload. Such a version is replicated, and the other direction takes it for a client's. A restore and a one-way replication ignore the field.
 
 ## Tags
 Sending a copy's tags back to its original is unsafe. The feed cannot tell a client's change from the replication's own, so the echo of an earlier change would overwrite a later one. A fix needs the cause of the change in its event, and was not built.
 
 ## Tests
-`TestTwoWayReplicationKeepsRollbacksOfCopies` and `TestTwoWayReplicationKeepsCopyThatIsMovedBack`. `TestTwoWayReplicationKeepsTagsOfCopies` and `TestTwoWayReplicationKeepsUploadWithMetadataOfCopy` are marked as expected to fail.
+`TestTwoWayReplicationKeepsRollbacksOfCopies`, `TestTwoWayReplicationKeepsCopyThatIsMovedBack`, `TestTwoWayReplicationKeepsUploadWithMetadataOfCopy` and `TestBackupThatIsMovedIntoReplicatedBucketIsRestored`. `TestTwoWayReplicationKeepsTagsOfCopies` is marked as expected to fail.

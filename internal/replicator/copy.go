@@ -74,7 +74,7 @@ func (w *worker) selectsVersion(ctx context.Context, key string, version *object
 		return !isTwoWay && err == nil, err
 	}
 	origins := getSourceHeaders(version).Get(originHeader)
-	if first, _ := parseOrigin(origins); first == nil || !first.isOfKey(key) || first.etag != version.ETag || w.returnsCopies {
+	if first, _ := parseOrigin(origins); first == nil || !first.isOfKey(key) || first.etag != version.ETag || first.isRepeatedByClient || w.returnsCopies {
 		return true, nil
 	}
 	return w.traits.bucketID == 0 || !hasOriginIn(origins, w.traits.bucketID), nil
@@ -107,10 +107,11 @@ func (w *worker) copyVersion(ctx context.Context, version *object.Object, reques
 		return nil, nil, err
 	}
 	stored := getSourceHeaders(version)
+	former, _ := parseOrigin(stored.Get(originHeader))
 	switch {
 	case current != nil && isNullVersionID(current.versionID) && current.origin != nil && current.isDurable() && entry.VersionID != object.NullVersionID:
 		return nil, nil, errSingleVersion
-	case hasOriginIn(stored.Get(originHeader), w.bucket.Id) && !w.returnsCopies:
+	case hasOriginIn(stored.Get(originHeader), w.bucket.Id) && !former.isRepeatedByClient && !w.returnsCopies:
 		return nil, nil, errCycle
 	case w.writesExplicitOrigins():
 		source.keyDigest, source.headerDigest = computeDigest(entry.Key), computeHeaderDigest(stored)
@@ -127,6 +128,9 @@ func (w *worker) copyVersion(ctx context.Context, version *object.Object, reques
 	put := func(header http.Header) (*remoteVersion, error) {
 		if storageClass := w.findRule(entry.Key, version.Metadata.Tags).StorageClass; storageClass != "" {
 			header.Set("X-Amz-Storage-Class", storageClass)
+		}
+		if w.traits.bucketID != 0 {
+			header.Set(CopyHeader, "true")
 		}
 		if u.header = header; request.name != entry.Key {
 			addKeyTail(header, entry.Key)

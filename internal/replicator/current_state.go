@@ -41,7 +41,11 @@ func (c *comparison) correctCurrentVersion(ctx context.Context, entry object.Lis
 	c.movesVersion = c.writesExplicitOrigins() && slices.ContainsFunc(sorted[position+1:], func(later *remoteVersion) bool { // Another source has written the key.
 		return later.origin.bucketID != c.bucket.Id && later.origin.bucketID != best.origin.bucketID
 	})
-	if current.isDeleteMarker || !c.backup.isCopy(current) {
+	isOwnCopy, err := c.isOwnCopy(ctx, current)
+	if err != nil {
+		return err
+	}
+	if current.isDeleteMarker || !isOwnCopy {
 		// With a replication in each direction, the target has clients of its own.
 		isTwoWay, err := c.isTwoWay(ctx)
 		if err != nil || isTwoWay && !c.work.isUndeleted && !c.work.hasSentMarker {
@@ -127,8 +131,8 @@ func (c *comparison) addDeleteMarker(ctx context.Context) error {
 
 // isHidable reports whether a delete marker may supersede current. A version of the target's own clients must have reached the source first.
 func (c *comparison) isHidable(ctx context.Context, current *remoteVersion) (bool, error) {
-	if c.backup.isCopy(current) {
-		return true, nil
+	if isOwnCopy, err := c.isOwnCopy(ctx, current); isOwnCopy || err != nil {
+		return err == nil, err
 	}
 	if isTwoWay, err := c.isTwoWay(ctx); !isTwoWay {
 		return err == nil && len(c.backup.copies) > 0, err

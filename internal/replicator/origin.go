@@ -25,6 +25,7 @@ const (
 	originFormat     = "%x %d %d %s %d %s"
 	originFieldCount = 6
 	gapSuffix        = " gap"
+	clientField      = "c"
 	digestLength     = 8
 	readTimeBase     = 36
 )
@@ -56,6 +57,8 @@ type origin struct {
 	readMs int64
 	// revision exceeds that of every copy of the same version that this one supersedes.
 	revision uint64
+	// isRepeatedByClient is the mark of MarkClientOrigin. It describes one upload, so String omits it.
+	isRepeatedByClient bool
 	// positionMs replaces modifiedMs in the order among the versions of other source buckets, if it is greater.
 	positionMs int64
 	// disownsAmbiguous means that every version which the source had of the key has an explicit copy, and that the others may be of another key.
@@ -116,6 +119,8 @@ func parseOrigin(value string) (_ *origin, remainder string) {
 			o.readMs, err = strconv.ParseInt(field[1:], readTimeBase, 64)
 		case field[0] == 'p':
 			o.positionMs, err = strconv.ParseInt(field[1:], readTimeBase, 64)
+		case field == clientField:
+			o.isRepeatedByClient = true
 		case field == "m":
 			o.disownsAmbiguous = true
 		case field[0] == 'r':

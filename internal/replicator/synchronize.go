@@ -210,7 +210,7 @@ func (w *worker) appendVersions(ctx context.Context, work *keyWork) (isComplete 
 func (w *worker) isAppendable(current *remoteVersion) bool {
 	source := current.origin
 	return source != nil && source.isOfKey(current.key) && source.bucketID == w.bucket.Id && current.isDurable() &&
-		source.incarnation == w.incarnation && source.revision == 0 && !source.followsGap
+		source.incarnation == w.incarnation && source.revision == 0 && !source.followsGap && !source.isRepeatedByClient
 }
 
 // appendVersion returns the target's current version, which was current or nil before. It leaves an unreadable or a restored version to the comparison.

@@ -6,16 +6,49 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/destination"
+	"github.com/tristore/tristore/internal/object"
 )
 
 // TargetIDHeader has a bucket's name in a request for GetBucketVersioning, which the key of every destination may send. If
 // HasTargetName holds, a gateway returns the result of ReadTargetID in that header, in hexadecimal.
 const TargetIDHeader = "X-Tristore-Target-Id"
+
+// CopyHeader in a request tells a gateway that a replication has sent the upload.
+const CopyHeader = "X-Tristore-Copy"
+
+// MarkClientOrigin returns the stored headers for a client's upload into a replicated bucket. If they repeat the origin of a copy,
+// the mark keeps a replication in each direction from taking that upload for its own. A backup that is moved there stays restorable.
+func MarkClientOrigin(headers []object.Header) []object.Header {
+	index := slices.IndexFunc(headers, func(header object.Header) bool { return strings.EqualFold(header.Name, originHeader) })
+	if index < 0 {
+		return headers
+	}
+	first, remainder, hasRemainder := strings.Cut(headers[index].Value, ",")
+	fields := strings.Fields(first)
+	if parsed, _ := parseOrigin(first); parsed == nil || parsed.isRepeatedByClient || len(fields) < originFieldCount {
+		return headers
+	}
+	headers = slices.Clone(headers)
+	if headers[index].Value = strings.Join(slices.Insert(fields, originFieldCount, clientField), " "); hasRemainder {
+		headers[index].Value += "," + remainder
+	}
+	return headers
+}
+
+// isOwnCopy is false for a version of the target's clients. Only in a two-way replication does that include one with the mark of MarkClientOrigin.
+func (c *comparison) isOwnCopy(ctx context.Context, version *remoteVersion) (bool, error) {
+	if isCopy := c.backup.isCopy(version); !isCopy || !version.origin.isRepeatedByClient {
+		return isCopy, nil
+	}
+	isTwoWay, err := c.isTwoWay(ctx)
+	return !isTwoWay, err
+}
 
 // HasTargetName reports whether an enabled rule replicates bucket to one with name.
 func HasTargetName(bucket *clusterpb.Bucket, name string) bool {

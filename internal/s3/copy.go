@@ -71,6 +71,8 @@ func (r *request) attemptCopy() (info object.Info, err error) {
 	}
 	if r.bucket.Replication != nil && sourceAddress.BucketID == r.bucket.Id {
 		metadata.Headers = replicator.OmitOrigin(metadata.Headers)
+	} else if r.bucket.Replication != nil {
+		metadata.Headers = replicator.MarkClientOrigin(metadata.Headers)
 	}
 	algorithm := cmp.Or(requested.algorithm, source.Checksum.Algorithm)
 	selectsNullVersion := sourceAddress == object.Address{BucketID: r.bucket.Id, Key: r.key, VersionID: object.NullVersionID}

@@ -25,6 +25,9 @@ func (r *request) parseNewObject(header http.Header) (object.Metadata, error) {
 	if header[replicator.RestoredHeader] != nil && !r.clusterMap.Supports(release.ExplicitOrigins) {
 		metadata.Headers = omitRestoredHeader(metadata.Headers)
 	}
+	if r.bucket.GetReplication() != nil && header[replicator.CopyHeader] == nil && header[replicator.RestoredHeader] == nil {
+		metadata.Headers = replicator.MarkClientOrigin(metadata.Headers)
+	}
 	if err == nil {
 		metadata.Tags, err = r.parseTaggingHeader(header)
 	}

@@ -619,7 +619,6 @@ func TestTwoWayReplicationKeepsCopyThatIsMovedBack(t *testing.T) {
 }
 
 func TestTwoWayReplicationKeepsUploadWithMetadataOfCopy(t *testing.T) {
-	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `has map\["key":\["good" "bad"\]\], expected`})
 	runWithCluster(t, func(f *fixture) {
 		f.startTwoWayReplication()
 		f.putObject(source, "key", "good")
@@ -627,8 +626,37 @@ func TestTwoWayReplicationKeepsUploadWithMetadataOfCopy(t *testing.T) {
 		header, _ := f.sendRequest(http.MethodHead, target, "key", "", "", nil)
 		f.putObject(source, "key", "bad")
 		time.Sleep(3 * time.Second)
+		f.failRequests(http.StatusServiceUnavailable, func(r *http.Request) bool {
+			_, isTarget := parseTargetKey(r)
+			return !isTarget && r.Method == http.MethodPut
+		})
 		f.putWithHeader(target, "key", "good", http.Header{"X-Amz-Meta-Tristore-Origin": header["X-Amz-Meta-Tristore-Origin"]})
-		time.Sleep(3 * time.Second)
-		f.expectContents(source, map[string][]string{"key": {"good", "bad", "good"}})
+		f.startVerification() // It precedes the upload's replication.
+		time.Sleep(5 * time.Second)
+		f.interceptor.Store(nil)
+		time.Sleep(10 * time.Second)
+		f.startVerification()
+		time.Sleep(5 * time.Second)
+		for _, bucket := range []string{source, target} {
+			f.expectContents(bucket, map[string][]string{"key": {"good", "bad", "good"}})
+		}
+	})
+}
+
+func TestBackupThatIsMovedIntoReplicatedBucketIsRestored(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.putObject(source, "key", "1")
+		f.startVersionedReplication(0, false, withoutMarkers)
+		f.createBucket("third")
+		chain := buildReplication(withoutMarkers)
+		chain.Rules[0].Destination.Bucket = new("arn:aws:s3:::third")
+		require(0, f.putReplication(target, chain))(f)
+		header, _ := f.sendRequest(http.MethodHead, target, "key", "", "", nil)
+		f.deleteAllVersions(target)
+		f.putWithHeader(target, "key", "1", http.Header{"X-Amz-Meta-Tristore-Origin": header["X-Amz-Meta-Tristore-Origin"], "Content-Type": header["Content-Type"]})
+		f.expectEqualToSource(f.restore())
+		f.startVerification()
+		time.Sleep(5 * time.Second)
+		f.expectContents(target, map[string][]string{"key": {"1"}})
 	})
 }
