@@ -170,12 +170,17 @@ func (h *backupHistory) getNewestCopy() *remoteVersion {
 	return nil
 }
 
+// followsAlias reports whether copied has arrived under the key itself after everything under its alias.
+func (h *backupHistory) followsAlias(copied *remoteVersion) bool {
+	return len(h.aliased) > 0 && copied.key == h.key && copied.modified.After(h.aliased[0].modified)
+}
+
 // findDecisiveCopy returns the latest copy that ends the effect of an earlier delete marker, or nil. A duplicate and the first
 // copy of an older version do not, because they may be late requests. hasMarker means that a delete marker follows it.
 func (h *backupHistory) findDecisiveCopy() (decisive *remoteVersion, hasMarker bool) {
 	newest := h.getNewestCopy()
-	if newest == nil || len(h.aliased) > 0 && newest.key == h.key && newest.modified.After(h.aliased[0].modified) {
-		return newest, false
+	if newest == nil || h.followsAlias(newest) {
+		return newest, newest != nil && h.direct[0].isDeleteMarker
 	}
 	var marker *remoteVersion
 	for _, version := range h.listActiveVersions() {

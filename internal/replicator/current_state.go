@@ -93,6 +93,9 @@ func (c *comparison) isMarkerDue() bool {
 
 func (c *comparison) addDeleteMarker(ctx context.Context) error {
 	current := c.backup.getCurrent()
+	if newest := c.backup.getNewestCopy(); current.isDeleteMarker && newest != nil && c.backup.followsAlias(newest) {
+		current = c.backup.direct[0] // The alias's marker does not cover it.
+	}
 	if !current.isDeleteMarker {
 		// A deletion would destroy a null version that the target keeps in spite of versioning.
 		if isHidable, err := c.isHidable(ctx, current); !isHidable || isNullVersionID(current.versionID) {

@@ -280,3 +280,22 @@ func TestExpiryOfCopyBelowDoubtfulMarkerRevivesNoLateCopy(t *testing.T) {
 		f.expectContents(f.restore(), map[string][]string{"key": {"1", deleteMarker}})
 	})
 }
+
+// The key needs its alias only while the source has the object above it.
+func TestMarkerCoversCopyThatFollowsDeletedAlias(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.useForeignTarget(foreignTarget{treatsKeysAsPaths: true})
+		f.putKeys([]string{"a", "a/b"}, "1")
+		f.addDestination(0, false)
+		f.startReplication(withMarkers)
+		f.waitForRecoveryPoint()
+		f.deleteAllVersions(source)
+		f.waitForJob("deletions", "the delete markers", func(job adminapi.Job) bool { return job.Counts["delete_markers"] == 2 })
+		time.Sleep(2 * time.Second)
+		f.putObject(source, "a/b", "2")
+		time.Sleep(3 * time.Second)
+		f.deleteObject(source, "a/b", nil)
+		time.Sleep(20 * time.Second)
+		f.expectContents(f.restore(), map[string][]string{"a": {"1", deleteMarker}, "a/b": {"1", "2", deleteMarker}})
+	})
+}
