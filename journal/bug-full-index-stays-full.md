@@ -18,7 +18,7 @@ A client filled the index, and deleted every object while one site was paused or
 ## Fix
 
 1. A store in its reserve takes one snapshot at a time for a voter, of up to half its free space.
-2. Such a store flushes and compacts after deletions, at most half of the time, in spans of an eighth of its free space. It also replaces its recycled WALs.
+2. Such a store flushes and compacts after deletions, at most half of the time, in spans of an eighth of its free space. It also replaces its recycled WALs. It does neither unless the largest compaction that this can start fits.
 3. It truncates a log that it retains for absent voters once that is twice as large as the uncompressed rows of its range.
 4. The voters of a site that is down do not count. Full drives cannot silence a site one after another, because the second stops the PUTs.
 
@@ -29,9 +29,10 @@ A client filled the index, and deleted every object while one site was paused or
 | Call `Purge`, as an erasure does | It also flushes until the MANIFEST is replaced, which frees nothing. |
 | Keep the recycled WALs, 188 MiB on real processes | Built first. The catch-up enlarged those of the returning voters beyond the deleted rows, and 7 of 18 runs of the test stayed full. |
 | Below half of the reserve, take only a snapshot that is no larger than the stored rows | Built first, and the log was compared with the stored rows too. A model that tested it stopped all reads twice: stored rows are compressed and a snapshot is not, so a range of 1 MB did not fit into 124 MiB. |
+| Bound a compaction only by its span | Built first. Pebble widens the span to whole tables, so a model that tested it failed six stores with ten deletions: they needed 19 MiB, and 15 were free. |
 | Retain a sixteenth of the log | Built first. Each restart would need the snapshot of a large range, which may not fit. |
 
-A voter whose range is still larger than its budget lags until more is deleted, or its drive gets space.
+A voter whose range is still larger than its budget lags until more is deleted, or its drive gets space. A store with less free space than its tables, and than about 100 MiB or 24 of its largest tables, is not compacted, and needs space on its drive.
 
 ## Test
 

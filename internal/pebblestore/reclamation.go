@@ -17,6 +17,9 @@ const (
 	reclamationSpanDivisor = 8
 	// WALs of up to this fraction of a memtable are not worth their flushes.
 	keptWALDivisor = 16
+	// Pebble widens a compaction at each end of its span by up to about eleven tables, or to all of its base level.
+	maxWidenedTableCount = 24
+	maxBaseLevelBytes    = 96 << 20
 )
 
 // runReclamation frees the space of deleted rows while the store is low on space, until ctx ends. Pebble flushes and compacts
@@ -24,7 +27,8 @@ const (
 func (s *Store) runReclamation(ctx context.Context) {
 	for pause := minReclamationPause; timing.Sleep(ctx, pause); {
 		startTime := time.Now()
-		if s.IsSpaceLow() && s.hasDeletions.Swap(false) {
+		if s.IsSpaceLow() && s.hasDeletions.Load() && s.canCompact() {
+			s.hasDeletions.Store(false)
 			if err := s.reclaimSpace(ctx); err != nil && ctx.Err() == nil {
 				s.failure.set(fmt.Errorf("reclaim space: %w", err))
 			}
@@ -45,7 +49,37 @@ func (s *Store) reclaimSpace(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.compactSpans(ctx, divideKeySpace(tables, min(s.GetSpace().FreeBytes/reclamationSpanDivisor, purgeSpanBytes)))
+	for _, span := range divideKeySpace(tables, computeSpanBytes(s.GetSpace().FreeBytes)) {
+		if !s.canCompact() {
+			s.hasDeletions.Store(true)
+			return nil
+		}
+		if err := s.compactSpans(ctx, []pebble.KeyRange{span}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func computeSpanBytes(freeBytes uint64) uint64 {
+	return min(freeBytes/reclamationSpanDivisor, purgeSpanBytes)
+}
+
+// canCompact reports whether the drive now has space for a flush and for the largest compaction that it or a span can
+// start. A store that exhausts its drive cannot even reopen.
+func (s *Store) canCompact() bool {
+	usage, usageErr := s.fs.GetDiskUsage(s.config.Directory)
+	tables, err := s.listTables()
+	if usageErr != nil || err != nil {
+		return false
+	}
+	var totalBytes, largestBytes uint64
+	for _, table := range tables {
+		totalBytes, largestBytes = totalBytes+table.Size, max(largestBytes, table.Size)
+	}
+	metrics := s.database.Metrics()
+	inputBytes := uint64(metrics.Levels[0].TablesSize) + max(maxBaseLevelBytes, maxWidenedTableCount*largestBytes+computeSpanBytes(usage.AvailBytes))
+	return metrics.WAL.Size+min(totalBytes, inputBytes) < usage.AvailBytes
 }
 
 // shrinkWALs replaces the WALs, which Pebble would recycle forever with the size that a burst of deletions has given them.

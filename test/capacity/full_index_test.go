@@ -3,6 +3,7 @@ package capacity_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -169,5 +170,30 @@ func TestSuspendedVoterReturnsWhenItsGroupNeedsIt(t *testing.T) {
 		c.Crash(append(c.ListSite(2), c.ListSite(1)[0])...)
 		time.Sleep(5 * time.Second)
 		c.requireSuccess("HEAD", bucketName+"/key", "")
+	})
+}
+
+func TestDeletionStartsNoCompactionThatCouldExhaustTheDrive(t *testing.T) {
+	t.Parallel()
+	var drives indexDrives
+	runWithCluster(t, testcluster.Options{ModifyEnvironment: drives.install}, func(t *testing.T, c client) {
+		targets := generateLongTargets(1, 300)
+		c.requireSuccesses("PUT", targets)
+		time.Sleep(3 * time.Second)
+		drive := drives.filesystems[0]
+		listTables := func() []string {
+			names, _ := drive.List(drive.PathJoin(c.Config.Nodes[0].IndexDirectory, node.IndexStoreDirectory, "database"))
+			return slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool { return !strings.HasSuffix(name, ".sst") })
+		}
+		for _, filesystem := range drives.filesystems {
+			filesystem.fill(-reserveBytes + 200<<10)
+		}
+		expected := listTables()
+		time.Sleep(3 * time.Second)
+		c.requireSuccesses("DELETE", targets[:1])
+		time.Sleep(10 * time.Second)
+		if actual := listTables(); len(expected) == 0 || !slices.Equal(actual, expected) {
+			t.Errorf("the store has the tables %v after a deletion with 200 KiB free, expected %v", actual, expected)
+		}
 	})
 }
