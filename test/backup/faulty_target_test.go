@@ -187,6 +187,10 @@ func (t *faultyTarget) apply(w http.ResponseWriter, r *http.Request, sendTime ti
 	}
 	if version, isCopy := t.sourcesByVersionID[r.URL.Query().Get("versionId")]; isCopy && r.Method == http.MethodDelete && !r.URL.Query().Has("tagging") {
 		deleted := bucketVersion{t.sourceBucket, version}
+		if t.sourceBucket == standbyBucket {
+			index := slices.IndexFunc(t.copies, func(copied *storedCopy) bool { return copied.versionID == r.URL.Query().Get("versionId") })
+			deleted.versionID = t.copies[index].restoredID
+		}
 		t.deletionTimes[deleted] = append(t.deletionTimes[deleted], sendTime)
 	}
 }

@@ -22,15 +22,24 @@ const (
 type storedCopy struct {
 	name, versionID string
 	writeNumber     int
-	// bucketID, identity and revision are from its origin.
-	bucketID, identity string
-	revision           int
-	isExpired          bool
+	// bucketID, identity, restoredID and revision are from its origin.
+	bucketID, identity, restoredID string
+	revision                       int
+	isExpired                      bool
+}
+
+// formatRestoredID adds the date to the ID of a null version in an origin, because a restored bucket can have several of one write.
+func formatRestoredID(originFields []string) string {
+	if originFields[3] == "null" {
+		return "null " + originFields[4]
+	}
+	return originFields[3]
 }
 
 func parseStoredCopy(name, versionID string, writeNumber int, origin string) *storedCopy {
 	fields := strings.Fields(origin)
 	copied := &storedCopy{name: name, versionID: versionID, writeNumber: writeNumber, bucketID: fields[0], identity: fields[0] + strings.Join(fields[3:6], " ")}
+	copied.restoredID = formatRestoredID(fields)
 	for _, field := range fields[6:] {
 		if text, isRevision := strings.CutPrefix(field, "r"); isRevision {
 			copied.revision, _ = strconv.Atoi(text) // The replication has formatted it.

@@ -218,7 +218,7 @@ func (m *model) listWritesAndOrigins(key string) (versions, origins []sourceVers
 			header, _ := m.sendRequest(http.MethodHead, m.bucket, key, "versionId="+*version.VersionId, "", nil)
 			versions = append(versions, sourceVersion{require(strconv.Atoi(header.Get(writeHeader)))(m.fixture), *version.VersionId})
 			if fields := strings.Fields(header.Get(replicator.RestoredHeader)); len(fields) > 0 {
-				origins = append(origins, sourceVersion{versions[len(versions)-1].writeNumber, fields[3]})
+				origins = append(origins, sourceVersion{versions[len(versions)-1].writeNumber, formatRestoredID(fields)})
 			}
 		}
 	}
