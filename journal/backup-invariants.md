@@ -28,9 +28,16 @@ BACKUP_KEY=KEY BACKUP_SECRET=SECRET go test ./test/backup -timeout 0 -run Equals
 A seed takes about 25 s of one core. All three default seeds failed before the fixes. The test then found two faults of the new code, [a dropped header](bug-restore-changed-metadata.md) and
 [a repeated null marker](bug-undone-deletion-reached-the-backup.md). Two other failures were the model's own, which did not know that an undelete can repeat a write as a new version, as it does above a delete marker. The model now permits that repetition only if the source shows a new version ID or a null version.
 Models that tested the new code on real processes found ten more, which the entries describe.
-The test has no multipart upload, no lifecycle rule and no restore into the source. Its deletion delay exceeds the lateness of a request, as the default does; with a shorter one, a late copy can outlive its deletion.
+The test has no multipart upload, no lifecycle rule and no restore into the source.
 
 Of 129 further seeds, run while the code still changed, 126 passed. Two failed on the null marker, and one on a dial that outlived its test. 15 seeds passed against MinIO, and 6 against a second tristore.
+
+Four seeds in eight now also move the replication to a restored bucket and back, up to three times. Their target expires copies and applies some after the deletion delay, and a client deletes restored versions between two restores.
+Such a seed takes about 30 s. With the former replicator, 8 of 8 failed, with the symptoms of both [faults after a failover](bug-backup-is-wrong-after-a-failover.md), of the second restore and of the late copy.
+The next 300 or so seeds found five more faults of the replicator, in the seeds 3272, 5003, 6149, 6285 and 9039, and two of the new checks.
+
+Of the seeds 10000 to 10299, run after the last of those fixes, 298 passed. In 10047 and 10173 the model confused two restored versions of one write, and their logs show that the deletion had stood for its delay. Both pass with the corrected model; the other 298 were not repeated with it.
+Six seeds passed against a second tristore, and six against MinIO, one of them only with the corrected model. A restore into a MinIO bucket with a KMS key, whose ETags differ, and its repetition were right too.
 
 ## Measurements
 

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -57,6 +58,8 @@ type model struct {
 	heldWrites map[int]bool
 	// writers has the bucket of each write.
 	writers map[int]string
+	// firstRestoredIDs has the ID of the version that was restored from each origin.
+	firstRestoredIDs map[bucketVersion]string
 }
 
 // TestRestoredBucketEqualsModel applies a random history to the source while the target misbehaves. Once the jobs
@@ -76,7 +79,7 @@ func newModel(f *fixture, seed uint64) *model {
 		fixture: f, random: random, writes: map[string][]int{}, isUndeleted: map[string]bool{}, isNull: map[int]bool{},
 		versioning:        []types.BucketVersioningStatus{"", types.BucketVersioningStatusEnabled, types.BucketVersioningStatusSuspended}[seed%3],
 		replicatesMarkers: random.IntN(4) > 0, replicatesVersions: random.IntN(2) > 0,
-		hasFailovers: seed/4%2 == 1, bucket: source, heldWrites: map[int]bool{}, writers: map[int]string{},
+		hasFailovers: seed/4%2 == 1, bucket: source, heldWrites: map[int]bool{}, writers: map[int]string{}, firstRestoredIDs: map[bucketVersion]string{},
 	}
 	for _, index := range random.Perm(len(modelKeys))[:6] {
 		m.keys = append(m.keys, modelKeys[index])
@@ -218,7 +221,11 @@ func (m *model) listWritesAndOrigins(key string) (versions, origins []sourceVers
 			header, _ := m.sendRequest(http.MethodHead, m.bucket, key, "versionId="+*version.VersionId, "", nil)
 			versions = append(versions, sourceVersion{require(strconv.Atoi(header.Get(writeHeader)))(m.fixture), *version.VersionId})
 			if fields := strings.Fields(header.Get(replicator.RestoredHeader)); len(fields) > 0 {
-				origins = append(origins, sourceVersion{versions[len(versions)-1].writeNumber, formatRestoredID(fields)})
+				// An undelete repeats the header in a version with a copy of its own.
+				origin := bucketVersion{m.bucket, sourceVersion{versions[len(versions)-1].writeNumber, formatRestoredID(fields)}}
+				if m.firstRestoredIDs[origin] = cmp.Or(m.firstRestoredIDs[origin], *version.VersionId); m.firstRestoredIDs[origin] == *version.VersionId {
+					origins = append(origins, origin.sourceVersion)
+				}
 			}
 		}
 	}
