@@ -34,6 +34,11 @@ A client filled the index, and deleted every object while one site was paused or
 
 A voter whose range is still larger than its budget lags until more is deleted, or its drive gets space. A store with less free space than its tables, and than about 100 MiB or 24 of its largest tables, is not compacted, and needs space on its drive.
 
+## What remains
+
+**This part is open.** Rows can take the space of the freed WALs, and a burst of deletions then regrows those in the reserve. With 214 MiB free and no WALs, deleting 80 MB of keys during a site's outage exhausted one of six drives in one run, once the check of a compaction's space had stopped the flushes. Two runs without that check exhausted none.
+Freeing the WALs only above 2.5 memtables was tried: deletions then failed in two of two runs, and the second had two exhausted drives. Flushing a large WAL although no compaction fits was not tried, and neither was this case on release 0.5.0.
+
 ## Test
 
 `TestFullVotersCatchUpWithDeletions` and `TestIndexThatIsEmptiedDuringASiteOutageAcceptsPuts`, with and without the return of the site.
