@@ -455,6 +455,8 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A late log that control did not hear left dangling keys](bug-unheard-log-left-dangling-keys.md)
 - [A presigned URL outlived an outage after two sites restarted with slow clocks](bug-url-outlived-an-outage.md)
 - [A witness whose drives were mounted late hid a restore](bug-witness-without-drives-proved-a-restore.md)
+- [A deletion during a comparison duplicated restored versions](bug-deletion-during-a-comparison-duplicated-restored-versions.md)
+- [The delete marker of an alias missed a later copy](bug-marker-of-an-alias-missed-a-later-copy.md)
 
 ## Design decisions
 

@@ -47,3 +47,5 @@ On real processes with 80,000 keys of 1,000 bytes, the tables of a voter shrank 
 ## Cost
 
 Nothing while a store has space. In its reserve, it can rewrite all its tables once per round of deletions, on one thread. The WALs grow again with the next PUTs, so a filling index refuses them for seconds at a time before it is full for good.
+
+Two attempts at an expected-failure test for what remains, with 300 objects and 700 or 200 KiB free, did not show it: the store shrank in 61 of 62 runs. The script that empties a full index now tests little, because its drives have 435 MiB free once the WALs are replaced.

@@ -38,7 +38,7 @@ Three mistakes were found on the way. A single contradicted store kept its idle 
 - **The gateway has seen nothing later, and neither has the witness that answers first.** A witness hears from each store every 9 s. With few machines besides the voters, as in `dev`, the store waits for none.
 - **The snapshot is under 5 s old**, and the connection was idle since.
 
-In these cases the voters stop at their next publications that reach a witness, normally within a second. They stay unnoticed only if they overtake their counts and restart before any witness answers, because the nonces are not stored.
+In these cases the voters stop at their next publications that reach a witness, normally within a second. They stay unnoticed only if they overtake their counts and restart before any witness answers, because the nonces are not stored. `TestResumedVotersServeNoReaderWithoutLaterCounters` is expected to fail.
 
 ## Test
 

@@ -106,3 +106,18 @@ Of those added after `4cf728e3`, only "second marker of an empty object" ran her
 | `replication/proof` | witnesses beyond a site and a drive |
 | `replicator` | key in the origin of a copy; record of a delete marker with an unknown outcome; new revision after a request with an unknown outcome; undone deletion; withdrawal of a restored version; all bytes after a corrupt sample |
 | `s3` | final times: no old Date |
+
+## Cost of the first fixes
+
+43386c86 alternated three times with 0.5.0 on an idle 32-core machine, with drives in memory. The main job is `scripts/benchmark-main-job`, and the other rows are 2 s of `scripts/benchmark-single-machine`. No answer was wrong.
+The host withheld 11 to 183 s of processor time in a run, most in the third run of 43386c86. The ranges of the two versions overlap in every row, so these runs show no cost above their noise of about 15%. Later fixes are not included.
+
+| | 0.5.0 | 43386c86 |
+| --- | --- | --- |
+| Main job at 1,200 PUT/s: µs of CPU per operation | 3,301; 2,361; 2,759 | 2,544; 2,802; 2,475 |
+| Its p50 / p99 of all operations, ms | 73 / 158; 64 / 101; 67 / 108 | 64 / 108; 67 / 105; 64 / 97 |
+| Main job at 2,400 PUT/s: µs of CPU per operation | 2,176; 1,647; 1,805 | 1,676; 1,839; 1,939 |
+| Its p50 / p99 of all operations, ms | 178 / 975; 73 / 126; 75 / 145 | 71 / 122; 83 / 211; 101 / 315 |
+| PUT of 4 KiB, µs of CPU | 605; 603; 598 | 582; 593; 641 |
+| GET of 4 KiB, µs of CPU | 262; 276; 257 | 240; 262; 280 |
+| HEAD, µs of CPU | 134; 137; 144 | 122; 149; 155 |

@@ -131,6 +131,19 @@ func (w *asyncWitnesses) recordLaterCounters(c *testCluster, nodeIDs []uint32) {
 	}
 }
 
+// The reader has no counters of its own, like a gateway that has seen nothing since the snapshot.
+func TestResumedVotersServeNoReaderWithoutLaterCounters(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `the resumed voters served a read`})
+	witnesses := newAsyncWitnesses()
+	runCluster(t, clusterOptions{nodeCount: 18, configure: witnesses.configure}, func(t *testing.T, c *testCluster) {
+		c.put("key", "old")
+		witnesses.recordLaterCounters(c, c.ListNodeIDs()[:replicationtest.VoterCount])
+		if _, err := readKey(t.Context(), c.Host(c.FindLeader(rootGroupID)), rootGroupID, "key"); err == nil {
+			t.Fatal("the resumed voters served a read, although running nodes have later counters of them")
+		}
+	})
+}
+
 func TestVotersThatLackCountersOfTheirOwnRunsAreContradicted(t *testing.T) {
 	for name, test := range map[string]struct{ resumedCount, expectedCount int }{"minority": {4, 0}, "majority": {5, 5}} {
 		t.Run(name, func(t *testing.T) {
