@@ -21,3 +21,8 @@ Sending a copy's tags back to its original is unsafe. The feed cannot tell a cli
 
 ## Tests
 `TestTwoWayReplicationKeepsRollbacksOfCopies`, `TestTwoWayReplicationKeepsCopyThatIsMovedBack`, `TestTwoWayReplicationKeepsUploadWithMetadataOfCopy` and `TestBackupThatIsMovedIntoReplicatedBucketIsRestored`. `TestTwoWayReplicationKeepsTagsOfCopies` is marked as expected to fail.
+
+## A returned copy circulated
+
+The mark of a client's upload first lifted the check for cycles everywhere. A model that tested it ran `mc mirror --watch` from MinIO back to the source, and one PUT left 19 versions within 20 s, against 2 in release 0.5.0.
+The mark now lifts that check only in a two-way replication. `TestCopyThatAnotherProgramReturnsIsNotReplicatedAgain` failed before that.

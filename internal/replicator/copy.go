@@ -96,6 +96,20 @@ type copyRequest struct {
 	mustPack bool
 }
 
+// checkCycle returns errCycle if origins name the source bucket. The mark of a client's upload lifts that only in a
+// two-way replication, because another program that returns the target's copies is a client too.
+func (w *worker) checkCycle(ctx context.Context, origins string) error {
+	if !hasOriginIn(origins, w.bucket.Id) || w.returnsCopies {
+		return nil
+	}
+	if first, _ := parseOrigin(origins); first.isRepeatedByClient {
+		if isTwoWay, err := w.isTwoWay(ctx); isTwoWay || err != nil {
+			return err
+		}
+	}
+	return errCycle
+}
+
 // copyVersion uploads version on the condition that the target's current version is unchanged. It returns the copy and
 // its tags, or nil if the version is gone or not selected.
 func (w *worker) copyVersion(ctx context.Context, version *object.Object, request copyRequest) (*remoteVersion, url.Values, error) {
@@ -107,12 +121,12 @@ func (w *worker) copyVersion(ctx context.Context, version *object.Object, reques
 		return nil, nil, err
 	}
 	stored := getSourceHeaders(version)
-	former, _ := parseOrigin(stored.Get(originHeader))
+	cycleErr := w.checkCycle(ctx, stored.Get(originHeader))
 	switch {
 	case current != nil && isNullVersionID(current.versionID) && current.origin != nil && current.isDurable() && entry.VersionID != object.NullVersionID:
 		return nil, nil, errSingleVersion
-	case hasOriginIn(stored.Get(originHeader), w.bucket.Id) && !former.isRepeatedByClient && !w.returnsCopies:
-		return nil, nil, errCycle
+	case cycleErr != nil:
+		return nil, nil, cycleErr
 	case w.writesExplicitOrigins():
 		source.keyDigest, source.headerDigest = computeDigest(entry.Key), computeHeaderDigest(stored)
 	default:

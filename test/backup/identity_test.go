@@ -660,3 +660,14 @@ func TestBackupThatIsMovedIntoReplicatedBucketIsRestored(t *testing.T) {
 		f.expectContents(target, map[string][]string{"key": {"1"}})
 	})
 }
+
+func TestCopyThatAnotherProgramReturnsIsNotReplicatedAgain(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.putObject(source, "key", "1")
+		f.startVersionedReplication(0, false, withoutMarkers)
+		header, _ := f.sendRequest(http.MethodHead, target, "key", "", "", nil)
+		f.putWithHeader(source, "key", "1", http.Header{"X-Amz-Meta-Tristore-Origin": header["X-Amz-Meta-Tristore-Origin"]})
+		time.Sleep(5 * time.Second)
+		f.expectContents(target, map[string][]string{"key": {"1"}})
+	})
+}
