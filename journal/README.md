@@ -457,6 +457,7 @@ The README lists those that are still [open](../README.md#known-issues).
 - [A witness whose drives were mounted late hid a restore](bug-witness-without-drives-proved-a-restore.md)
 - [A deletion during a comparison duplicated restored versions](bug-deletion-during-a-comparison-duplicated-restored-versions.md)
 - [The delete marker of an alias missed a later copy](bug-marker-of-an-alias-missed-a-later-copy.md)
+- [A split into many ranges can leave one without a leader for a second or two](bug-split-leaves-a-range-without-a-leader.md)
 
 ## Design decisions
 

@@ -26,3 +26,5 @@ Sending a copy's tags back to its original is unsafe. The feed cannot tell a cli
 
 The mark of a client's upload first lifted the check for cycles everywhere. A model that tested it ran `mc mirror --watch` from MinIO back to the source, and one PUT left 19 versions within 20 s, against 2 in release 0.5.0.
 The mark now lifts that check only in a two-way replication. `TestCopyThatAnotherProgramReturnsIsNotReplicatedAgain` failed before that.
+
+The same tester saw that the mark is added after the check of the metadata's size, so 2,048 bytes read back as 2,050, and cannot be uploaded again. That is open.

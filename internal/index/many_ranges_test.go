@@ -36,6 +36,18 @@ func TestRoundTripsDoNotGrowWithTheRanges(t *testing.T) {
 		f.split(listNumberedNames(0, rangeCount, 1)...)
 		f.createUpload("z", "upload")
 		time.Sleep(time.Second)
+		// The time of an election is no round trip of a call. See journal/bug-split-leaves-a-range-without-a-leader.md.
+		f.WaitUntil("every range has a leader", func() bool {
+			leaderGroupIDs := map[uint64]bool{}
+			for _, nodeID := range f.ListNodeIDs() {
+				for _, status := range f.Server(nodeID).Host().ListReplicas() {
+					if status.IsLeader {
+						leaderGroupIDs[status.Descriptor.GroupId] = true
+					}
+				}
+			}
+			return len(leaderGroupIDs) == rangeCount+1
+		})
 		expectRoundTrips := func(description string, maxCount time.Duration, call func()) {
 			startTime := time.Now()
 			call()
