@@ -22,4 +22,5 @@ Why the first leader did not lead is not traced, and no fix was attempted.
 
 ## Test
 
-`TestRoundTripsDoNotGrowWithTheRanges` counts the round trips of calls, so it now waits until every range has a leader. Its limits are unchanged. No test shows the bug itself, which needs about 80 runs of 7 s.
+`TestRoundTripsDoNotGrowWithTheRanges` counts the round trips of calls, so it now waits up to 3 s longer until every range has a leader. Its limits are unchanged. The first version of that change could wait two minutes, which a model that reviewed it rejected.
+`TestEveryRangeHasALeaderOneSecondAfterASplit` keeps the former limit, and is expected to fail now and then.

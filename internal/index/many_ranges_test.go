@@ -11,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indextest"
+	"github.com/tristore/tristore/test/knownissue"
 )
 
 // listNumberedNames returns the names with the numbers first, first+step and so on, below end.
@@ -36,18 +37,10 @@ func TestRoundTripsDoNotGrowWithTheRanges(t *testing.T) {
 		f.split(listNumberedNames(0, rangeCount, 1)...)
 		f.createUpload("z", "upload")
 		time.Sleep(time.Second)
-		// The time of an election is no round trip of a call. See journal/bug-split-leaves-a-range-without-a-leader.md.
-		f.WaitUntil("every range has a leader", func() bool {
-			leaderGroupIDs := map[uint64]bool{}
-			for _, nodeID := range f.ListNodeIDs() {
-				for _, status := range f.Server(nodeID).Host().ListReplicas() {
-					if status.IsLeader {
-						leaderGroupIDs[status.Descriptor.GroupId] = true
-					}
-				}
-			}
-			return len(leaderGroupIDs) == rangeCount+1
-		})
+		// An election is no round trip of a call. TestEveryRangeHasALeaderOneSecondAfterASplit has the limit for it.
+		for deadline := time.Now().Add(3 * time.Second); f.countLedRanges() <= rangeCount && time.Now().Before(deadline); {
+			time.Sleep(100 * time.Millisecond)
+		}
 		expectRoundTrips := func(description string, maxCount time.Duration, call func()) {
 			startTime := time.Now()
 			call()
@@ -69,6 +62,31 @@ func TestRoundTripsDoNotGrowWithTheRanges(t *testing.T) {
 			_, err := f.newClient().DeleteBucket(f.ctx, bucketID)
 			f.expectSuccess(err)
 		})
+	})
+}
+
+func (f *fixture) countLedRanges() int {
+	groupIDs := map[uint64]bool{}
+	for _, nodeID := range f.ListNodeIDs() {
+		for _, status := range f.Server(nodeID).Host().ListReplicas() {
+			if status.IsLeader {
+				groupIDs[status.Descriptor.GroupId] = true
+			}
+		}
+	}
+	return len(groupIDs)
+}
+
+func TestEveryRangeHasALeaderOneSecondAfterASplit(t *testing.T) {
+	knownissue.ExpectFailure(t, knownissue.Issue{Symptom: `\b[1-9] ranges have no leader`, IsIntermittent: true})
+	const rangeCount = 1000
+	runFixture(t, indextest.Options{SiteRoundTrip: 20 * time.Millisecond, Configure: useFastStore}, func(f *fixture) {
+		f.split(listNumberedNames(0, rangeCount, 25)...)
+		f.split(listNumberedNames(0, rangeCount, 1)...)
+		time.Sleep(time.Second)
+		if leaderlessCount := rangeCount + 1 - f.countLedRanges(); leaderlessCount > 0 {
+			t.Errorf("%d ranges have no leader one second after the split", leaderlessCount)
+		}
 	})
 }
 
